@@ -1,11 +1,16 @@
-//! The gateway's parsers of an encoder's upload. Seed the corpus with `crates/media/cmaf/tests/clips`.
+//! The gateway's parsers of an encoder's upload. Seed the corpus with `crates/media/*/tests/clips`.
 #![no_main]
 
 use livetier_cmaf::{
     Fragment, FragmentReader, InitSection, Item, Splice, Splitter, shift_decode_time,
 };
+use livetier_subtitles::{TextInput, render_chunk, render_section, render_webvtt_file};
+use livetier_timeline::TextFormat;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Ok(text) = TextInput::parse(input, None) {
+        check_subtitles(text);
+    }
     let _ = Splice::parse(input);
     let (mut splitter, mut init_section) = (Splitter::default(), None);
     let mut reader = FragmentReader::default();
@@ -28,6 +33,23 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
 });
+
+/// What an edge renders from accepted cues is valid, also after a delay.
+fn check_subtitles(input: TextInput) {
+    let cues = Vec::from_iter(input.cues.into_iter().map(|cue| cue.shift_time(1000)));
+    let start_us = cues.first().map_or(0, |cue| cue.start_us).clamp(0, 1 << 55);
+    let range_us = start_us..start_us + 2_000_000;
+    let chunk = render_chunk(input.format, 0, &cues, range_us.clone());
+    let parsed = TextInput::parse(&chunk, Some(&render_section(input.format)));
+    // A delay can lengthen the times in a cue beyond its size limit.
+    if cues.iter().all(|cue| cue.count_bytes() < 4096) {
+        assert_eq!(parsed.unwrap().end_us, Some(range_us.end));
+    }
+    if input.format == TextFormat::WebVtt {
+        let file = render_webvtt_file(input.definitions.as_bytes(), &cues, range_us);
+        assert!(TextInput::parse(&file, None).map_or(0, |file| file.cues.len()) <= cues.len());
+    }
+}
 
 /// The samples after a cut keep their data and their encryption data.
 fn check_fragment(fragment: &Fragment, init: &InitSection, seed: usize) {

@@ -14,3 +14,4 @@ mod playback;
 mod publish;
 mod rotation;
 mod stored_formats;
+mod subtitles;

@@ -46,13 +46,28 @@ pub struct InitSection {
 /// The media type of a track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MediaFormat {
-    Video { width: u16, height: u16 },
-    Audio { channels: u16 },
+    Video {
+        width: u16,
+        height: u16,
+    },
+    Audio {
+        channels: u16,
+    },
+    /// Only [`InitSection::parse_text`] returns this.
+    Text,
 }
 
 impl InitSection {
-    /// Parses the bytes of an [`Item::Init`](crate::Item::Init).
+    /// Parses the bytes of an [`Item::Init`](crate::Item::Init) of audio or video.
     pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let section = Self::parse_any(bytes)?;
+        match section.format {
+            MediaFormat::Text => Err(CmafError::UnsupportedCodec(section.codecs)),
+            _ => Ok(section),
+        }
+    }
+
+    pub(crate) fn parse_any(bytes: &[u8]) -> Result<Self> {
         let moov = find_box(bytes, "moov")?;
         match filter_boxes(moov, "trak").count() {
             1 => {}
@@ -80,6 +95,7 @@ impl InitSection {
                     codecs::count_channels(&kind, children)?.unwrap_or(declared_channels);
                 (MediaFormat::Audio { channels }, children)
             }
+            _ if crate::is_text_section(bytes) => (MediaFormat::Text, &entry[entry.len()..]),
             _ => return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string())),
         };
         let fixed_bytes = entry.len() - children.len();
@@ -89,7 +105,10 @@ impl InitSection {
             return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string()));
         }
         let kind = find_original_format(kind, children)?;
-        let codecs = codecs::format_codecs(&kind, children)?;
+        let codecs = match format {
+            MediaFormat::Text => crate::text::format_codecs(&kind, entry)?,
+            _ => codecs::format_codecs(&kind, children)?,
+        };
         Ok(Self {
             // The copy keeps a long-lived section from retaining its whole receive buffer.
             bytes: Bytes::copy_from_slice(bytes),

@@ -17,6 +17,7 @@ mod reader;
 mod sample_encryption;
 mod scte35;
 mod splitter;
+mod text;
 mod writer;
 
 pub use captions::CaptionServices;
@@ -29,6 +30,10 @@ pub use reader::FragmentReader;
 pub use sample_encryption::FragmentKey;
 pub use scte35::{Splice, SpliceError};
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
+pub use text::{
+    CueBox, TextSample, is_text_section, read_cue_boxes, write_cue_boxes, write_imsc_section,
+    write_text_fragment, write_webvtt_section,
+};
 
 /// The reason for which input is not a usable CMAF track.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +50,8 @@ pub enum CmafError {
     TrackCount(usize),
     #[error("sample entry {0:?} is not a supported audio or video codec")]
     UnsupportedCodec(String),
+    #[error("sample entry {0:?} is not a supported subtitle format; use wvtt, or stpp with text")]
+    UnsupportedText(String),
     #[error("encryption scheme {0:?} is not supported; use cenc or cbcs")]
     UnsupportedEncryptionScheme(String),
     #[error("the encryption data in the {0} box is truncated or inconsistent")]

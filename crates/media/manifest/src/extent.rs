@@ -198,7 +198,8 @@ impl StreamListing {
             self.has_track_ended(other) && end_us.is_some() && end_us <= find_midpoint_us()
         };
         self.has_track_ended(track)
-            && (self.definition.track_ids())
+            && !self.definition.is_text(track)
+            && (self.definition.media_track_ids())
                 .any(|other| get_kind(other) != get_kind(track) && ends_earlier(other))
     }
 }

@@ -23,6 +23,7 @@ mod multivariant;
 mod paths;
 mod renditions;
 mod steering;
+mod subtitles;
 
 pub use clip::{Clip, ClipEnd, ClipError, TimeRange};
 pub use dash::{DASH_DURATION_PARAMETER, DashOptions, get_dash_version, render_dash_manifest};

@@ -8,7 +8,7 @@ use std::{
 
 use livetier_timeline::{
     Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition, Substitute,
-    SupersededTrack, Track, TrackId, TrackKind, is_dead_at,
+    SupersededTrack, Track, TrackDefinition, TrackId, TrackKind, is_dead_at,
 };
 use parking_lot::Mutex;
 
@@ -129,6 +129,25 @@ impl StreamListing {
             clip: Some(clip),
             clip_listings: Mutex::default(),
         }
+    }
+
+    /// Iterates over the audio and video tracks with their descriptions.
+    pub fn iter_media_tracks(&self) -> impl Iterator<Item = (&TrackDefinition, &TrackListing)> {
+        let tracks = self
+            .definition
+            .tracks
+            .iter()
+            .zip(self.tracks.iter().map(Arc::as_ref));
+        tracks.filter(|(definition, _)| definition.kind != TrackKind::Text)
+    }
+
+    /// Returns the description of the run of `track` that begins with segment `msn`.
+    pub(crate) fn find_description(&self, track: TrackId, msn: u64) -> &TrackDefinition {
+        (self.superseded_tracks.iter())
+            .find(|earlier| earlier.track == track && msn < earlier.end_msn)
+            .map_or(&self.definition.tracks[usize::from(track)], |earlier| {
+                &earlier.definition
+            })
     }
 
     /// Whether the playlists of `track` have `EXT-X-ENDLIST`.

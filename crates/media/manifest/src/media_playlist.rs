@@ -5,7 +5,9 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use livetier_timeline::{Incarnations, InitId, StreamDefinition, TrackId};
+use livetier_timeline::{
+    Incarnations, InitId, StreamDefinition, TextFormat, TrackDefinition, TrackId,
+};
 
 use crate::{
     Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
@@ -95,7 +97,8 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
     // Shaka would wait for the hinted part instead of loading the substitutes.
     if !listing.is_substituted() {
         let hint =
-            MediaName::for_part(&stream.incarnations[usize::from(track)], listing.part_end());
+            MediaName::for_part(&stream.incarnations[usize::from(track)], listing.part_end())
+                .to_hls_name(&stream.definition.tracks[usize::from(track)]);
         append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
         if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
             append!(text, ",DURATION={}", Seconds(duration_us));
@@ -226,13 +229,22 @@ impl SegmentWriter<'_> {
                 "#EXTINF:{duration},\n{}{}\n",
                 self.format_directory(substitute),
                 MediaName::for_segment(incarnations, header.msn)
+                    .to_hls_name(self.get_description())
             );
         }
     }
 
     fn write_map(&self, text: &mut String, (track, init): (Option<TrackId>, InitId)) {
+        // Each WebVTT file has its own header.
+        if self.get_description().get_text_format() == Some(TextFormat::WebVtt) {
+            return;
+        }
         let (directory, file) = (self.format_directory(track), MediaFile::Init(init));
         append!(text, "#EXT-X-MAP:URI=\"{directory}{file}\"\n");
+    }
+
+    fn get_description(&self) -> &TrackDefinition {
+        &self.definition.tracks[usize::from(self.track)]
     }
 
     /// Returns the relative URL of the directory of `track`. `None` is the playlist's own track.
@@ -264,7 +276,8 @@ impl SegmentWriter<'_> {
                 text,
                 "#EXT-X-PART:DURATION={},URI=\"{}\"{}\n",
                 Seconds(part.duration_us.into()),
-                MediaName::for_part(&self.incarnations[usize::from(self.track)], index),
+                MediaName::for_part(&self.incarnations[usize::from(self.track)], index)
+                    .to_hls_name(self.get_description()),
                 if part.independent {
                     ",INDEPENDENT=YES"
                 } else {

@@ -8,6 +8,7 @@ use crate::{
         Group, OfferedTrack, Rendition, find_groups, get_characteristics, has_same_content,
         list_offered_tracks,
     },
+    subtitles::{SUBTITLE_GROUP_ID, SubtitleGroup},
 };
 
 const CAPTION_GROUP_ID: &str = "captions";
@@ -84,6 +85,7 @@ struct VariantWriter<'a> {
     tracks: Vec<OfferedTrack<'a>>,
     audio_groups: Vec<Group<'a>>,
     captions: Vec<&'a CaptionService>,
+    subtitles: SubtitleGroup<'a>,
 }
 
 impl<'a> VariantWriter<'a> {
@@ -110,6 +112,7 @@ impl<'a> VariantWriter<'a> {
             tracks,
             audio_groups,
             captions,
+            subtitles: SubtitleGroup::new(&stream.definition),
         }
     }
 
@@ -118,6 +121,12 @@ impl<'a> VariantWriter<'a> {
             for rendition in &group.renditions {
                 self.write_rendition(text, rendition, &group.id, pathway);
             }
+        }
+        for (index, track) in self.subtitles.tracks.iter().enumerate() {
+            let group_id = pathway.format_group_id(SUBTITLE_GROUP_ID);
+            append!(text, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"{group_id}\"");
+            self.subtitles.write_attributes(text, index);
+            self.write_rendition_uri(text, track, pathway);
         }
         for (index, caption) in self.captions.iter().enumerate() {
             append!(
@@ -181,6 +190,10 @@ impl<'a> VariantWriter<'a> {
         if let Some(channels) = track.channels {
             append!(text, ",CHANNELS=\"{channels}\"");
         }
+        self.write_rendition_uri(text, track, pathway);
+    }
+
+    fn write_rendition_uri(&self, text: &mut String, track: &TrackDefinition, pathway: PathwayRef) {
         if pathway.id.is_some() {
             append!(text, ",STABLE-RENDITION-ID=\"{}\"", track.name);
         }
@@ -222,6 +235,7 @@ impl<'a> VariantWriter<'a> {
             .flatten()
             .flat_map(|track| track.codecs.split(','))
             .map(str::trim)
+            .chain(self.subtitles.get_codecs())
         {
             if !codecs.contains(&codec) {
                 codecs.push(codec);
@@ -238,6 +252,13 @@ impl<'a> VariantWriter<'a> {
         self.write_video_attributes(text, &alternatives[0]);
         if let Some(group) = group {
             append!(text, ",AUDIO=\"{}\"", pathway.format_group_id(&group.id));
+        }
+        if !self.subtitles.tracks.is_empty() {
+            append!(
+                text,
+                ",SUBTITLES=\"{}\"",
+                pathway.format_group_id(SUBTITLE_GROUP_ID)
+            );
         }
         match self.captions.is_empty() {
             // Without this attribute, Shaka fetches three old segments on every join to look for captions.
@@ -308,6 +329,6 @@ impl<'a> VariantWriter<'a> {
     }
 }
 
-fn format_flag(flag: bool) -> &'static str {
+pub(crate) fn format_flag(flag: bool) -> &'static str {
     if flag { "YES" } else { "NO" }
 }

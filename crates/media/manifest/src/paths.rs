@@ -3,7 +3,8 @@
 use std::fmt;
 
 use livetier_timeline::{
-    Epoch, Incarnation, IncarnationEnd, Incarnations, InitId, Stream, TrackId,
+    Epoch, Incarnation, IncarnationEnd, Incarnations, InitId, Stream, TextFormat, TrackDefinition,
+    TrackId,
 };
 
 use crate::{Clip, Span};
@@ -39,6 +40,8 @@ pub struct MediaName {
     /// Absent for an initialization section, which is named by its content.
     pub incarnation: Option<Incarnation>,
     pub file: MediaFile,
+    /// The file is the plain WebVTT form of a text track's part or segment, and not its CMAF form.
+    pub is_webvtt: bool,
 }
 
 /// The result of [`MediaName::check_incarnation`].
@@ -71,6 +74,7 @@ impl MediaName {
         Self {
             incarnation: incarnations.find_for_part(index),
             file: MediaFile::Part(index),
+            is_webvtt: false,
         }
     }
 
@@ -79,6 +83,15 @@ impl MediaName {
         Self {
             incarnation: incarnations.find_for_segment(msn),
             file: MediaFile::Segment(msn),
+            is_webvtt: false,
+        }
+    }
+
+    /// Returns the name under which the HLS playlists of `track` list this file.
+    pub(crate) fn to_hls_name(self, track: &TrackDefinition) -> Self {
+        Self {
+            is_webvtt: track.get_text_format() == Some(TextFormat::WebVtt),
+            ..self
         }
     }
 
@@ -108,6 +121,8 @@ impl TrackFile {
             }
             _ => (None, name),
         };
+        let is_webvtt = name.ends_with(b".vtt");
+        let extension = if is_webvtt { b".vtt" } else { b".m4s" };
         let file = match name {
             b"live.m3u8" => return Some(Self::Playlist(Span::From(0))),
             b"dvr.m3u8" => return Some(Self::Playlist(Span::Dvr)),
@@ -119,14 +134,18 @@ impl TrackFile {
                 let clip = Clip::parse(name.strip_suffix(b".m3u8")?)?;
                 return Some(Self::Playlist(Span::Clip(clip)));
             }
-            [b'p', rest @ ..] => MediaFile::Part(parse_decimal(rest.strip_suffix(b".m4s")?)?),
-            [b's', rest @ ..] => MediaFile::Segment(parse_decimal(rest.strip_suffix(b".m4s")?)?),
+            [b'p', rest @ ..] => MediaFile::Part(parse_decimal(rest.strip_suffix(extension)?)?),
+            [b's', rest @ ..] => MediaFile::Segment(parse_decimal(rest.strip_suffix(extension)?)?),
             [b'i', rest @ ..] => {
                 MediaFile::Init(InitId(parse_identifier(rest.strip_suffix(b".mp4")?)?))
             }
             _ => return None,
         };
-        Some(Self::Media(MediaName { incarnation, file }))
+        Some(Self::Media(MediaName {
+            incarnation,
+            file,
+            is_webvtt,
+        }))
     }
 }
 
@@ -144,7 +163,12 @@ impl fmt::Display for TrackFile {
 
 impl fmt::Display for MediaName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}{}", NamePrefix(self.incarnation), self.file)
+        let prefix = NamePrefix(self.incarnation);
+        match (self.is_webvtt, self.file) {
+            (true, MediaFile::Part(index)) => write!(formatter, "{prefix}p{index}.vtt"),
+            (true, MediaFile::Segment(msn)) => write!(formatter, "{prefix}s{msn}.vtt"),
+            (_, file) => write!(formatter, "{prefix}{file}"),
+        }
     }
 }
 

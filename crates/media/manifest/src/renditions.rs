@@ -37,7 +37,7 @@ pub(crate) fn find_default_track<'a>(
         .map(|(id, _)| id)
 }
 
-/// Returns the tracks that a multivariant playlist with `span` offers, in the order of the definition.
+/// Returns the audio and video that a multivariant playlist with `span` offers, in the order of the definition.
 ///
 /// A viewer who rewinds or replays needs the earlier media of a dead track, and a live viewer cannot
 /// play it. Variants keep their video even if it is all dead, because a player never adds it later.
@@ -60,6 +60,7 @@ pub(crate) fn list_offered_tracks(stream: &StreamListing, span: Span) -> Vec<Off
     let has_variant = iter_tracks(definition, variant_kind).any(|(id, _)| is_playable(id));
     let tracks = definition.track_ids().zip(&definition.tracks);
     tracks
+        .filter(|(_, track)| track.kind != TrackKind::Text)
         .map(|(id, track)| OfferedTrack {
             id,
             track,
@@ -126,6 +127,7 @@ fn create_rendition<'a>(
     let all_renditions = || groups.iter().flat_map(|group| &group.renditions);
     let is_counterpart = |other: &&Rendition| {
         has_same_content(other.track, track)
+            && (track.label.is_none() || track.label == other.track.label)
             && members.iter().all(|member| member.name != other.name)
     };
     if let Some(other) = all_renditions().find(is_counterpart) {
@@ -148,10 +150,28 @@ fn create_rendition<'a>(
     Rendition {
         id,
         track,
-        name: track.name.clone(),
+        name: format_rendition_name(track, |name| {
+            all_renditions().any(|other| other.name == name)
+        }),
         is_default,
         is_autoselected,
     }
+}
+
+/// Returns the `NAME` of a rendition: the track's label, or else its name.
+///
+/// A quoted string has no escapes, so a quotation mark becomes a typographic one. A word joiner keeps
+/// players from reading `{$` as a variable, which hls.js would refuse as undefined.
+pub(crate) fn format_rendition_name(
+    track: &TrackDefinition,
+    is_taken: impl Fn(&str) -> bool,
+) -> String {
+    let label = track.label.as_ref().unwrap_or(&track.name);
+    let mut name = label.replace('"', "\u{201d}").replace("{$", "{\u{2060}$");
+    while is_taken(&name) {
+        name = format!("{name} ({})", track.name);
+    }
+    name
 }
 
 pub(crate) fn has_same_content(first: &TrackDefinition, second: &TrackDefinition) -> bool {

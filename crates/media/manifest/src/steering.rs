@@ -72,10 +72,10 @@ fn render_clone(clone: &PathwayClone, stream: &StreamListing, span: Span) -> Val
     let has_video = tracks.iter().any(|track| track.kind == TrackKind::Video);
     for track in tracks {
         let uri = format_playlist_uri(&clone.pathway.base_url, stream, track, span);
-        if track.kind == TrackKind::Audio {
+        if track.kind != TrackKind::Video {
             replacement["PER-RENDITION-URIS"][&track.name] = uri.as_str().into();
         }
-        if track.kind == TrackKind::Video || !has_video {
+        if track.kind == TrackKind::Video || (track.kind == TrackKind::Audio && !has_video) {
             replacement["PER-VARIANT-URIS"][&track.name] = uri.into();
         }
     }

@@ -12,6 +12,7 @@ use crate::{
 pub const MAX_NAME_LENGTH: usize = 64;
 /// The largest number of tracks in one stream.
 pub const MAX_TRACKS: usize = 64;
+const MAX_LABEL_BYTES: usize = 128;
 
 /// The properties of a stream: the body of `PUT /v1/streams/{stream}`. Only `tracks` can change,
 /// and no track is ever removed.
@@ -47,6 +48,9 @@ pub struct TrackDefinition {
     pub resolution: Option<String>,
     /// An RFC 5646 language tag.
     pub language: Option<String>,
+    /// The name that players show to people.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
     /// Frames per second.
     pub frame_rate: Option<f64>,
     /// The number of audio channels.
@@ -55,7 +59,7 @@ pub struct TrackDefinition {
     pub average_bandwidth: Option<u64>,
     #[serde(default)]
     pub roles: Vec<Role>,
-    /// Players select this audio track unless the viewer prefers another.
+    /// Players select this audio or text track unless the viewer prefers another.
     #[serde(default)]
     pub default: bool,
     pub video_range: Option<VideoRange>,
@@ -87,6 +91,9 @@ pub enum TrackKind {
     Video,
     #[serde(alias = "Audio", alias = "AUDIO")]
     Audio,
+    /// Subtitles.
+    #[serde(alias = "Text", alias = "TEXT", alias = "subtitles")]
+    Text,
 }
 
 /// Names the invalid field, its value and the rule that it breaks.
@@ -95,8 +102,8 @@ pub enum TrackKind {
 pub struct DefinitionError(pub(crate) String);
 
 impl StreamDefinition {
-    /// Checks every limit. All text in a valid definition is safe without escaping in a URI path, a
-    /// header, a quoted playlist attribute and XML.
+    /// Checks every limit. All text in a valid definition but the labels is safe without escaping in a
+    /// URI path, a header, a quoted playlist attribute and XML.
     pub fn validate(&self) -> Result<(), DefinitionError> {
         let target_duration_s = self.target_duration_s;
         validate_range("target_duration_s", target_duration_s, 1..=30)?;
@@ -111,6 +118,9 @@ impl StreamDefinition {
             validate_range("segment_duration_us", duration_us.into(), range)?;
         }
         validate_range("the number of tracks", self.tracks.len(), 1..=MAX_TRACKS)?;
+        if self.media_track_ids().next().is_none() {
+            return Err(DefinitionError("tracks must include audio or video".into()));
+        }
         for (index, track) in self.tracks.iter().enumerate() {
             track
                 .validate()
@@ -176,6 +186,13 @@ impl TrackDefinition {
         validate_name("name", &self.name)?;
         validate_range("bandwidth", self.bandwidth, 1..=10_000_000_000)?;
         validate_text("codecs", &self.codecs, 128, ".,-+_ ")?;
+        if self.kind == TrackKind::Text && self.get_text_format().is_none() {
+            return Err(DefinitionError(format!(
+                "codecs is {:?}, but a text track must have wvtt or stpp.ttml.im1t",
+                self.codecs
+            )));
+        }
+        self.label.as_deref().map_or(Ok(()), validate_label)?;
         if let Some(resolution) = &self.resolution
             && self
                 .parse_resolution()
@@ -211,6 +228,26 @@ impl TrackDefinition {
             validate_range("channels", channels, 1..=64)
         })
     }
+}
+
+/// Checks the label of a track.
+pub fn validate_label(label: &str) -> Result<(), DefinitionError> {
+    validate_range(
+        "the length in bytes of label",
+        label.len(),
+        1..=MAX_LABEL_BYTES,
+    )?;
+    // Parsers end a line at the two separators, and XML cannot have the two noncharacters.
+    let is_forbidden = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{2028}' | '\u{2029}' | '\u{fffe}' | '\u{ffff}')
+    };
+    if label.contains(is_forbidden) || label.trim().is_empty() {
+        return Err(DefinitionError(format!(
+            "label {label:?} must be one line of visible text, without control characters"
+        )));
+    }
+    Ok(())
 }
 
 fn validate_caption_service(service: &CaptionService) -> Result<(), DefinitionError> {

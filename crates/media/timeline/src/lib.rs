@@ -14,13 +14,14 @@ mod paged_deque;
 mod record;
 mod signalling;
 mod steering;
+mod text;
 mod timeline;
 mod track;
 
 pub use dead_tracks::{DEAD_TRACK_GAP_COUNT, Substitute, is_dead_at};
 pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,
-    TrackDefinition, TrackKind, validate_name,
+    TrackDefinition, TrackKind, validate_label, validate_name,
 };
 pub use events::{
     Event, EventContent, InbandEventStream, ListedEvent, MAX_INBAND_EVENT_STREAMS, Scte35Message,
@@ -35,6 +36,7 @@ pub use paged_deque::PagedDeque;
 pub use record::{Part, Record, SegmentHeader, TrackChange};
 pub use signalling::{CaptionService, Role, VideoRange};
 pub use steering::{SHARE_TOTAL, SteeringPolicy, SteeringUpdate};
+pub use text::{Cue, MAX_CUE_BYTES, TextFormat};
 pub use timeline::{ApplyError, Fork, Stream, Timeline};
 pub use track::{PartLookup, Segment, Track};
 

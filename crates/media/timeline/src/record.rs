@@ -9,7 +9,7 @@ use livetier_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Epoch, Event, InitId, KeyChange, PartKey, SteeringPolicy, StreamDefinition,
+    Checksum, Cue, Epoch, Event, InitId, KeyChange, PartKey, SteeringPolicy, StreamDefinition,
     SupersededTrack, TrackId,
 };
 
@@ -74,6 +74,18 @@ pub enum TrackChange {
         #[serde(rename = "p")]
         part: Part,
     },
+    /// Like `PartAdded`, in a text track. `cues` are those of the part that its segment lacks.
+    #[serde(rename = "X")]
+    TextAdded {
+        #[serde(rename = "i")]
+        index: u64,
+        #[serde(rename = "h", default, skip_serializing_if = "is_default")]
+        header: Option<SegmentHeader>,
+        #[serde(rename = "p")]
+        part: Part,
+        #[serde(rename = "c", default, skip_serializing_if = "is_default")]
+        cues: Vec<Cue>,
+    },
     /// Closes the open segment, whose last part was not marked as such.
     SegmentClosed,
     /// Closes the open segment and appends a whole segment without media.
@@ -95,7 +107,7 @@ pub enum TrackChange {
 pub struct Part {
     #[serde(rename = "d")]
     pub duration_us: u32,
-    /// The size in bytes, at least 1.
+    /// The size in bytes, at least 1. A part of a text track has no stored bytes, and no checksum.
     #[serde(rename = "l")]
     pub length: u32,
     #[serde(rename = "c")]
@@ -155,7 +167,7 @@ impl Record {
         }
     }
 
-    /// The part that this record adds.
+    /// The stored part that this record adds.
     pub fn as_part(&self) -> Option<(PartKey, &Part)> {
         match self {
             Self::TrackChanged {

@@ -15,6 +15,11 @@ pub enum Role {
     Sign,
     Emergency,
     Supplementary,
+    Subtitle,
+    /// Subtitles that also describe the sound, for viewers who cannot hear it.
+    Caption,
+    /// Subtitles that are displayed even if the viewer has selected none.
+    ForcedSubtitle,
 }
 
 /// The transfer function of a video track.

@@ -311,10 +311,16 @@ impl Stream {
         self.definition.track_ids().zip(&self.tracks)
     }
 
-    /// Iterates over all loaded parts, track by track, oldest first.
+    /// Iterates over the audio and video tracks with their identifiers.
+    pub fn iter_media_tracks(&self) -> impl Iterator<Item = (TrackId, &Track)> {
+        self.iter_tracks()
+            .filter(|(id, _)| !self.definition.is_text(*id))
+    }
+
+    /// Iterates over all loaded parts that have stored bytes, track by track, oldest first.
     pub fn iter_parts(&self) -> impl Iterator<Item = (PartKey, &Part)> {
         let epoch = self.epoch;
-        self.iter_tracks().flat_map(move |(id, track)| {
+        self.iter_media_tracks().flat_map(move |(id, track)| {
             let parts = track
                 .segments()
                 .iter()

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, KeyChange, PagedDeque, Part,
-    Position, SegmentHeader, Substitute, TrackChange,
+    ApplyError, Cue, Incarnation, IncarnationStart, Incarnations, InitId, KeyChange, PagedDeque,
+    Part, Position, SegmentHeader, Substitute, TrackChange,
 };
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
@@ -59,6 +59,9 @@ pub struct Segment {
     /// What HLS players load instead, if this is a gap of a dead audio track.
     #[serde(rename = "u", default, skip_serializing_if = "Option::is_none")]
     pub substitute: Option<Substitute>,
+    /// See [`Self::cues`].
+    #[serde(rename = "x", default, skip_serializing_if = "Option::is_none")]
+    pub(crate) cues: Option<Arc<Vec<Cue>>>,
 }
 
 /// The result of [`Track::find_part`].
@@ -303,6 +306,17 @@ impl Track {
                 header,
                 part,
             } => self.append_part(*index, *header, *part)?,
+            TrackChange::TextAdded {
+                index,
+                header,
+                part,
+                cues,
+            } => {
+                self.append_part(*index, *header, *part)?;
+                if let Some(segment) = self.segments.back_mut().filter(|_| !cues.is_empty()) {
+                    segment.cues = Some(Arc::new([segment.cues(), cues].concat()));
+                }
+            }
             TrackChange::SegmentClosed => self.close_segment(),
             TrackChange::GapAdded {
                 header,
@@ -398,6 +412,7 @@ impl Track {
             parts: Vec::new(),
             closed: false,
             substitute: None,
+            cues: None,
         });
         self.end_us += u64::from(duration_us);
         Ok(())

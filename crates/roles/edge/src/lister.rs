@@ -9,7 +9,7 @@ use std::{
 
 use livetier_manifest::{StreamListing, TrackListing};
 use livetier_relay::{ClusterId, Event, Relay};
-use livetier_timeline::{Epoch, Record, Stream, Timeline, Track};
+use livetier_timeline::{Epoch, Record, Stream, Timeline, Track, TrackChange};
 
 use crate::rules::{Confirmation, TrackProgress};
 
@@ -64,6 +64,8 @@ struct TrackState {
     held_end: Option<u64>,
     released_part_end: u64,
     listed_at: Option<Instant>,
+    /// The track's records have all its content, so each part is held as soon as it is committed.
+    is_text: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -117,6 +119,16 @@ impl Lister {
             }
             Event::RecordsApplied { records, .. } => {
                 self.active.extend(records.iter().filter_map(Record::epoch));
+                for record in records.iter() {
+                    if let Record::TrackChanged {
+                        epoch,
+                        track,
+                        change: TrackChange::TextAdded { index, .. },
+                    } = record
+                    {
+                        self.add_unlisted_part(*epoch, (*track).into(), *index, now);
+                    }
+                }
                 for (key, _) in records.iter().filter_map(Record::as_part) {
                     self.add_unlisted_part(key.epoch, key.track.into(), key.index, now);
                 }
@@ -243,7 +255,11 @@ impl StreamState {
         self.tracks
             .resize_with(stream.tracks.len(), TrackState::default);
         for (id, state) in stream.definition.track_ids().zip(&mut self.tracks) {
-            state.held_end = relay.get_held_end(stream.epoch, id);
+            state.is_text = stream.definition.is_text(id);
+            state.held_end = match state.is_text {
+                true => Some(stream.tracks[usize::from(id)].part_indices().end),
+                false => relay.get_held_end(stream.epoch, id),
+            };
         }
         let mut has_changed =
             self.is_batch_complete(stream, batch_timeout, now) || self.has_other_change(stream);
@@ -271,14 +287,20 @@ impl StreamState {
         batch_timeout: Duration,
         now: Instant,
     ) -> bool {
-        if !self.tracks.iter().any(TrackState::has_new_part) {
+        // Text is committed with its video, and is listed with it.
+        let is_fetching =
+            || (self.tracks.iter()).any(|state| !state.is_text && !state.unlisted.is_empty());
+        let begins_batch =
+            |state: &TrackState| state.has_new_part() && !(state.is_text && is_fetching());
+        if !self.tracks.iter().any(begins_batch) {
             self.batch_started_at = None;
             return false;
         }
         let part_target = Duration::from_micros(stream.definition.part_target_us());
         let is_due = |listed_at| (part_target / 2..part_target * 2).contains(&(now - listed_at));
-        let is_expected =
-            |state: &TrackState| !state.has_new_part() && state.listed_at.is_some_and(is_due);
+        let is_expected = |state: &TrackState| {
+            !state.is_text && !state.has_new_part() && state.listed_at.is_some_and(is_due)
+        };
         !self.tracks.iter().any(is_expected)
             || now >= *self.batch_started_at.get_or_insert(now) + batch_timeout
     }

@@ -208,7 +208,7 @@ mod tests {
 
         #[test]
         fn part_path_round_trips(stream_name in "[a-z._-]{1,20}", track_name in "[a-z0-9]{1,20}", epoch: u64, incarnation: Option<u64>, index: u64) {
-            let file = TrackFile::Media(MediaName { incarnation: incarnation.map(Incarnation), file: MediaFile::Part(index) });
+            let file = TrackFile::Media(MediaName { incarnation: incarnation.map(Incarnation), file: MediaFile::Part(index), is_webvtt: index % 2 == 0 });
             let path = format!("/t/secret/live/{stream_name}/{}/{track_name}/{file}", Epoch(epoch));
             let resource = Resource::Track { epoch: Epoch(epoch), track_name: track_name.as_bytes(), file };
             prop_assert_eq!(Route::parse(&path), Some(Route { token: Some("secret"), stream_name: &stream_name, resource }));

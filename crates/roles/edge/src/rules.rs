@@ -89,6 +89,9 @@ pub struct StreamLimits {
     pub max_confirmation_age: Duration,
     /// Three target durations (section 6.2.5.2).
     pub hold_timeout: Duration,
+    /// A reload of a text track then gets the playlist as it is. hls.js times a reload out a third later,
+    /// and stops for good if that happens to the video, the audio and the subtitles together.
+    pub text_hold_timeout: Duration,
     /// A viewer requests a delta only while its playlist is under half the skip boundary old
     /// (section 6.3.7). That playlist includes everything that was committed this long ago.
     pub max_delta_base_age: Duration,
@@ -174,6 +177,9 @@ impl From<&StreamDefinition> for StreamLimits {
                 (part_target_us * 5 / 2).clamp(400_000, 700_000),
             ),
             hold_timeout: Duration::from_micros(3 * definition.target_duration_us()),
+            text_hold_timeout: Duration::from_micros(
+                (3 * part_target_us).max(definition.target_duration_us() * 4 / 5) * 3 / 4,
+            ),
             max_delta_base_age: Duration::from_micros(
                 SKIP_BOUNDARY * definition.target_duration_us() / 2,
             ) + MAX_PLAYLIST_LAG,
@@ -378,6 +384,7 @@ mod tests {
     #[test]
     fn key_frame_preempts_at_once_and_later_parts_wait_ever_less() {
         let limits = StreamLimits {
+            text_hold_timeout: Duration::from_millis(1200),
             part_target: Duration::from_millis(400),
             target_duration: Duration::from_millis(1600),
             max_confirmation_age: Duration::ZERO,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use livetier_timeline::{MAX_TRACKS, Role};
+use livetier_timeline::{MAX_TRACKS, Role, validate_label};
 use roxmltree::{Document, Node};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,7 @@ const MAX_ROLES: usize = 8;
 #[serde(default)]
 pub(crate) struct Declaration {
     pub language: Option<String>,
+    pub label: Option<String>,
     pub roles: Vec<Role>,
 }
 
@@ -86,7 +87,12 @@ fn read_representation(directory: &str, node: Node) -> Option<(String, Declarati
     });
     let descriptors = list_children()
         .filter(|child| child.attribute("schemeIdUri") == Some("urn:mpeg:dash:role:2011"));
+    let label = list_children().find(|child| child.has_tag_name("Label"));
+    let label = label.and_then(|label| label.text()).map(str::trim);
     let declaration = Declaration {
+        label: label
+            .filter(|text| validate_label(text).is_ok())
+            .map(String::from),
         language: language.map(String::from),
         roles: parse_roles(descriptors.filter_map(|descriptor| descriptor.attribute("value"))),
     };
@@ -101,9 +107,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn representation_inherits_its_language_and_roles() {
+    fn representation_inherits_its_language_label_and_roles() {
         let mpd = r#"<MPD xmlns="urn:mpeg:dash:schema:mpd:2011"><Period><AdaptationSet lang="spa">
             <Role schemeIdUri="urn:mpeg:dash:role:2011" value="description"/>
+            <Label> Descripción &amp; más </Label>
             <SegmentTemplate initialization="$RepresentationID$/init.mp4"/>
             <Representation id="es"/><Representation id="other" lang="a&quot;b"/>
             </AdaptationSet></Period></MPD>"#;
@@ -112,6 +119,7 @@ mod tests {
             declarations["x-es"],
             Declaration {
                 language: Some("spa".into()),
+                label: Some("Descripción & más".into()),
                 roles: vec![Role::Description]
             }
         );

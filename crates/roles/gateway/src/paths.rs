@@ -12,7 +12,8 @@ const MANIFEST_EXTENSIONS: [&str; 2] = ["mpd", "m3u8"];
 const VIDEO_EXTENSIONS: [&str; 3] = ["cmfv", "m4v", "ismv"];
 const AUDIO_EXTENSIONS: [&str; 3] = ["cmfa", "m4a", "isma"];
 const OTHER_MEDIA_EXTENSIONS: [&str; 5] = ["m4s", "mp4", "m4f", "fmp4", "cmaf"];
-const TEXT_AND_METADATA_EXTENSIONS: [&str; 4] = ["cmft", "cmfm", "ismt", "vtt"];
+const TEXT_EXTENSIONS: [&str; 6] = ["cmft", "ismt", "vtt", "webvtt", "srt", "ttml"];
+const METADATA_EXTENSIONS: [&str; 1] = ["cmfm"];
 /// Words that tell an initialization section from a segment, and not one track from another.
 const ROLE_WORDS: [&str; 7] = [
     "init", "header", "chunk", "segment", "seg", "media", "streams",
@@ -51,9 +52,9 @@ pub(crate) fn split_run(path: &str) -> Result<(Option<&str>, &str), Failure> {
             "run=NAME must directly follow the stream's name in the path",
         ));
     }
-    if has_extension(file, &TEXT_AND_METADATA_EXTENSIONS) {
+    if has_extension(file, &METADATA_EXTENSIONS) {
         return Err(describe_invalid(
-            "text and metadata tracks are not supported; remove them from the encoder's output",
+            "metadata tracks are not supported; remove them from the encoder's output",
         ));
     }
     run.map(|run| validate_name("run name", run))
@@ -69,6 +70,16 @@ pub(crate) fn is_auxiliary_file(file: &str) -> bool {
     let is_part_number =
         !extension.is_empty() && extension.bytes().all(|byte| byte.is_ascii_digit());
     has_extension(file, &MANIFEST_EXTENSIONS) || (is_part_number && strip_extension(stem) != stem)
+}
+
+/// Whether the extension of `file` is one of subtitles.
+pub(crate) fn is_text_file(file: &str) -> bool {
+    has_extension(file, &TEXT_EXTENSIONS)
+}
+
+/// Whether the extension of `file` is one of audio or of video.
+pub(crate) fn has_media_extension(file: &str) -> bool {
+    has_extension(file, &AUDIO_EXTENSIONS) || has_extension(file, &VIDEO_EXTENSIONS)
 }
 
 /// Returns the track of the initialization section at `section`. `find_section` returns the section
@@ -94,7 +105,7 @@ pub(crate) fn find_segment_track(
     find_section: impl Fn(&str) -> Option<SectionFile>,
 ) -> Option<(String, Option<u64>)> {
     let is_audio = has_extension(file, &AUDIO_EXTENSIONS);
-    let has_media_type = is_audio || has_extension(file, &VIDEO_EXTENSIONS);
+    let has_media_type = has_media_extension(file);
     let select_track = |name: &str| {
         let suffixed = append_media_type(name, !is_audio);
         let has_suffix = |section: &SectionFile| match &*section.file {
@@ -188,6 +199,7 @@ fn strip_extension(file: &str) -> &str {
         &VIDEO_EXTENSIONS[..],
         &AUDIO_EXTENSIONS,
         &OTHER_MEDIA_EXTENSIONS,
+        &TEXT_EXTENSIONS,
     ];
     match lists
         .iter()

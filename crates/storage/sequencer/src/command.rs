@@ -9,7 +9,7 @@ use livetier_timeline::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EventRequest, sources::SourceCommand};
+use crate::{EventRequest, sources::SourceCommand, text::TextUpload};
 
 /// One entry of the replicated log. The proposer supplies every random number and clock reading.
 ///
@@ -99,6 +99,16 @@ pub enum Command {
         time_us: i64,
     },
     Source(Box<SourceCommand>),
+    PutLabel {
+        stream: String,
+        track: String,
+        label: String,
+    },
+    PutText {
+        upload: Box<TextUpload>,
+        /// The proposer's cluster clock.
+        received_at_us: i64,
+    },
     AddEvent {
         stream: String,
         request: Box<EventRequest>,
@@ -112,6 +122,7 @@ impl Command {
             Self::CreateStream { stream, .. }
             | Self::PutInit { stream, .. }
             | Self::PutTrack { stream, .. }
+            | Self::PutLabel { stream, .. }
             | Self::AddEvent { stream, .. }
             | Self::PutPart { stream, .. }
             | Self::Discontinuity { stream, .. }
@@ -121,6 +132,7 @@ impl Command {
             | Self::CheckEndDate { stream, .. }
             | Self::RecordDeletionTime { stream, .. }
             | Self::InsertGaps { stream, .. } => Some(stream),
+            Self::PutText { upload, .. } => upload.is_direct().then_some(&upload.stream),
             Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } | Self::Source(_) => {
                 None
             }

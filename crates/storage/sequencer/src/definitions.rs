@@ -38,6 +38,16 @@ impl StreamEditor<'_> {
         Ok(Outcome::Applied)
     }
 
+    /// Any publisher may do this, whoever writes the stream.
+    pub fn put_label(&mut self, track: &str, label: &str) -> Result<Outcome, Rejection> {
+        let description = TrackDefinition {
+            label: Some(label.into()),
+            ..self.stream().definition.tracks[usize::from(self.find_track(track)?)].clone()
+        };
+        let writer = self.state.lease.writer.clone().unwrap_or_default();
+        self.put_track(&description, None, &writer)
+    }
+
     /// The last track of `definition` gets a gap for each completed segment before `from_msn`, and
     /// before the latest discontinuity.
     fn add_track(
@@ -53,10 +63,12 @@ impl StreamEditor<'_> {
             .iter()
             .filter_map(|track| track.first_msn())
             .min();
-        self.check_gap_budget(
-            self.count_missing_segments(next_msn) + (next_msn - first_msn.unwrap_or(0)),
-        )?;
         let track = TrackId(self.state.tracks.len() as u8);
+        if !definition.is_text(track) {
+            self.check_gap_budget(
+                self.count_missing_segments(next_msn) + (next_msn - first_msn.unwrap_or(0)),
+            )?;
+        }
         self.emit_definition(definition, self.list_superseded_tracks());
         self.state.tracks.push(Default::default());
         let from_msn = from_msn.map_or(u64::MAX, |msn| {
@@ -75,9 +87,9 @@ impl StreamEditor<'_> {
         definition.validate()?;
         let [old, new] = [&self.stream().definition, &definition]
             .map(|definition| &definition.tracks[usize::from(track)]);
-        if old.kind != new.kind {
+        if (old.kind, old.get_text_format()) != (new.kind, new.get_text_format()) {
             return Err(Rejection::Invalid(format!(
-                "the kind of track {:?} cannot change; use another track name",
+                "the kind or the subtitle format of track {:?} cannot change; use another track name",
                 old.name
             )));
         }
@@ -131,13 +143,14 @@ impl StreamEditor<'_> {
     }
 }
 
-/// Only such a change may apply within a DASH period. dash.js stops loading a track whose language,
+/// Only such a change, or one of the label, may apply within a DASH period. dash.js stops loading a track whose language,
 /// roles, captions, codec or channels change there.
 pub(crate) fn differs_only_in_measurements(old: &TrackDefinition, new: &TrackDefinition) -> bool {
     *old == TrackDefinition {
         bandwidth: old.bandwidth,
         average_bandwidth: old.average_bandwidth,
         frame_rate: old.frame_rate,
+        label: old.label.clone(),
         inband_events: old.inband_events.clone(),
         ..new.clone()
     }

@@ -143,9 +143,9 @@ impl StreamEditor<'_> {
         self.find_segment(track, self.get_track(track).next_segment_msn()? - 1)
     }
 
-    /// Iterates over segment `msn` of each track that has it, with the track's kind.
+    /// Iterates over segment `msn` of each audio or video track that has it, with the track's kind.
     pub fn iter_segments(&self, msn: u64) -> impl Iterator<Item = (TrackKind, &Segment)> {
-        (self.stream().definition.track_ids())
+        (self.stream().definition.media_track_ids())
             .filter_map(move |track| Some((self.get_kind(track), self.find_segment(track, msn)?)))
     }
 
@@ -154,6 +154,18 @@ impl StreamEditor<'_> {
             .definition
             .find_track(name)
             .ok_or_else(|| Rejection::UnknownTrack(name.into()))
+    }
+
+    /// Like [`Self::find_track`], for a request that applies only to audio and video.
+    pub fn find_media_track(&self, name: &str) -> Result<TrackId, Rejection> {
+        let track = self.find_track(name)?;
+        match self.get_kind(track) {
+            TrackKind::Text => Err(Rejection::Invalid(format!(
+                "text track {name:?} has the segments of the video, and takes no parts or gaps; \
+                 send its WebVTT or CMAF to POST /v1/streams/STREAM/tracks/{name}/cues"
+            ))),
+            TrackKind::Video | TrackKind::Audio => Ok(track),
+        }
     }
 
     pub fn emit_change(&mut self, track: TrackId, change: TrackChange) {

@@ -59,7 +59,7 @@ impl StreamEditor<'_> {
 
     /// Closes all segments, pads all tracks up to `next_msn`, and deselects the source.
     fn stop_tracks(&mut self, next_msn: u64) {
-        for track in self.stream().definition.track_ids() {
+        for track in self.stream().definition.clone().media_track_ids() {
             if self.get_track(track).get_open_segment().is_some() {
                 self.emit_change(track, TrackChange::SegmentClosed);
             }
@@ -81,7 +81,7 @@ impl StreamEditor<'_> {
         next_msn: u64,
         writer: &str,
     ) -> Result<Outcome, Rejection> {
-        let track = self.find_track(track)?;
+        let track = self.find_media_track(track)?;
         self.check_not_ended(track)?;
         self.check_lease(track, writer)?;
         if next_msn > self.get_live_msn() {
@@ -181,7 +181,7 @@ impl StreamEditor<'_> {
 
     /// Counts the gaps with which all tracks would reach segment `next_msn`.
     pub fn count_missing_segments(&self, next_msn: u64) -> u64 {
-        (self.stream().definition.track_ids())
+        (self.stream().definition.media_track_ids())
             .map(|track| next_msn.saturating_sub(self.get_next_segment_msn(track)))
             .sum()
     }
@@ -214,10 +214,10 @@ impl StreamEditor<'_> {
         (self.is_silent(track) && msn <= self.get_live_msn()) || msn == self.get_declared_msn(track)
     }
 
-    /// Appends gaps to `track` until its next segment is `next_msn`.
+    /// Appends gaps to `track` until its next segment is `next_msn`. A text track never has any.
     pub fn pad_track(&mut self, track: TrackId, next_msn: u64) {
         let first_msn = self.get_next_segment_msn(track);
-        if first_msn >= next_msn {
+        if first_msn >= next_msn || self.get_kind(track) == TrackKind::Text {
             return;
         }
         let references = self.list_reference_tracks(first_msn);
@@ -232,9 +232,10 @@ impl StreamEditor<'_> {
     /// Returns the tracks that have media from `first_msn` on. Those that have only gaps there
     /// repeat each other, so only the longest of each kind follows them.
     fn list_reference_tracks(&self, first_msn: u64) -> Vec<TrackId> {
-        let (padded, mut references): (Vec<_>, Vec<_>) = (self.stream().definition.track_ids())
-            .filter(|&track| self.get_track(track).next_segment_msn() > Some(first_msn))
-            .partition(|&track| is_in_final_gap(self.get_track(track), first_msn));
+        let (padded, mut references): (Vec<_>, Vec<_>) =
+            (self.stream().definition.media_track_ids())
+                .filter(|&track| self.get_track(track).next_segment_msn() > Some(first_msn))
+                .partition(|&track| is_in_final_gap(self.get_track(track), first_msn));
         for kind in [TrackKind::Video, TrackKind::Audio] {
             let tracks = padded.iter().filter(|&&track| self.get_kind(track) == kind);
             references.extend(tracks.max_by_key(|&&track| self.get_next_segment_msn(track)));

@@ -258,7 +258,15 @@ fn describe_stream_access(stream: &Stream, state: &StreamState, command: &Comman
             access.overwrites = Some(Target::Description(description.name.clone()));
         }
         Command::InsertGaps { writer, .. } => access.is_harmless = lacks_lease(writer),
+        Command::PutLabel { track, label, .. } => {
+            let mut tracks = stream.definition.tracks.iter();
+            access.is_harmless =
+                tracks.any(|old| (&old.name, old.label.as_ref()) == (track, Some(label)));
+            access.needs_writer = false;
+            access.overwrites = Some(Target::Description(track.clone()));
+        }
         Command::EndStream { .. } => {}
+        Command::PutText { upload, .. } if upload.clock != crate::text::CueClock::Date => {}
         _ => access.needs_writer = false,
     }
     access

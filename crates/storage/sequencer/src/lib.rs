@@ -18,6 +18,7 @@ mod parts;
 mod recovery;
 pub mod sources;
 mod steering;
+pub mod text;
 
 use std::collections::BTreeMap;
 
@@ -65,6 +66,8 @@ pub struct Sequencer {
     /// Changes at each recovery, which may have lost the first commit of a stream's creation.
     #[serde(default)]
     epoch_salt: u64,
+    #[serde(default, skip_serializing_if = "text::TextTable::is_empty")]
+    text: text::TextTable,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -128,6 +131,16 @@ impl Sequencer {
         command: &Command,
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
+        let outcome = self.dispatch_command(command, records)?;
+        self.follow_command(command, records);
+        Ok(outcome)
+    }
+
+    fn dispatch_command(
+        &mut self,
+        command: &Command,
+        records: &mut Vec<Record>,
+    ) -> Result<Outcome, Rejection> {
         match command {
             Command::CreateStream {
                 stream,
@@ -160,6 +173,7 @@ impl Sequencer {
                 )
             }
             Command::EndStream { stream } => {
+                self.publish_text(stream, false, records);
                 let outcome = self.edit_stream(stream, records)?.end_stream();
                 if outcome == Outcome::Applied {
                     self.sources.exclude_running_sources(stream);
@@ -188,6 +202,15 @@ impl Sequencer {
                 .edit_stream(stream, records)?
                 .add_requested_event(request),
             Command::Source(command) => self.apply_source_command(command, records),
+            Command::PutLabel {
+                stream,
+                track,
+                label,
+            } => self.edit_stream(stream, records)?.put_label(track, label),
+            Command::PutText {
+                upload,
+                received_at_us,
+            } => self.put_text(upload, *received_at_us, records),
             Command::ReportFullDisks => {
                 self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;
                 Ok(Outcome::Applied)
@@ -289,6 +312,7 @@ impl Sequencer {
                 is_expired,
             };
             self.names.record_deletion(&stream.name, tombstone);
+            self.text.remove_stream(&stream.name);
         }
         let mut recorder = Recorder {
             timeline: &mut self.timeline,

@@ -30,7 +30,7 @@ pub fn get_next_position(stream: &Stream, track: TrackId) -> Option<Position> {
 
 impl StreamEditor<'_> {
     pub fn put_part(&mut self, track: &str, upload: &PartUpload) -> Result<Outcome, Rejection> {
-        let track = self.find_track(track)?;
+        let track = self.find_media_track(track)?;
         validate_upload(upload)?;
         if let Some(key) = self.find_duplicate(track, upload)? {
             return Ok(Outcome::PartDuplicate(key));

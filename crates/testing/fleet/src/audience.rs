@@ -70,6 +70,7 @@ pub struct Viewer {
     pub is_rate_limited: bool,
     pub obeys_retry_after: bool,
     pub drops_msn: bool,
+    pub has_subtitles: bool,
 }
 
 /// How a player loads media.
@@ -214,6 +215,7 @@ impl GroupPlan {
             is_rate_limited: draw(13) < group.limited_share,
             obeys_retry_after: draw(19) < group.obey_retry_after_share,
             drops_msn: draw(29) < group.drop_msn_share,
+            has_subtitles: draw(43) < group.subtitle_share,
         }
     }
 

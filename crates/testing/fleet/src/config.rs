@@ -132,6 +132,8 @@ pub struct Group {
     pub obey_retry_after_share: f64,
     /// Players that reload without `_HLS_msn` after an error or a move.
     pub drop_msn_share: f64,
+    /// Players that also load a subtitle rendition, if the stream has one.
+    pub subtitle_share: f64,
     /// The number of stalls after which a player falls back to whole segments; 0 for never.
     pub fallback_after_stalls: u32,
 
@@ -239,6 +241,7 @@ impl Default for Group {
             silence_timeout_s: None,
             obey_retry_after_share: 0.5,
             drop_msn_share: 0.5,
+            subtitle_share: 0.25,
             fallback_after_stalls: 3,
             rewind_share: 0.0,
             scan_share: 0.0,
@@ -345,7 +348,13 @@ impl Group {
         check_disjoint_shares!(rewind_share, scan_share);
         check_disjoint_shares!(frozen_share, trickle_share, cancel_share, vanish_share);
         check_fields!(0.0, 1.0, churn_per_s, dvr_share, limited_share);
-        check_fields!(0.0, 1.0, obey_retry_after_share, drop_msn_share);
+        check_fields!(
+            0.0,
+            1.0,
+            obey_retry_after_share,
+            drop_msn_share,
+            subtitle_share
+        );
         check_fields!(
             0.0,
             MAX_SECONDS,

@@ -11,7 +11,7 @@ use crate::Fingerprint;
 pub struct TrackId {
     /// The directory of the multivariant playlist, such as `/live/demo`.
     pub stream: String,
-    /// Whether the track is a variant or an audio rendition.
+    /// Whether the track is a variant, or an audio or subtitle rendition.
     pub kind: MediaKind,
     /// The index among the tracks of this kind, in the order of the multivariant playlist.
     pub index: u16,
@@ -24,6 +24,8 @@ pub enum MediaKind {
     Video,
     /// An `EXT-X-MEDIA` audio rendition, or a variant with only audio codecs.
     Audio,
+    /// An `EXT-X-MEDIA` subtitle rendition.
+    Subtitles,
 }
 
 /// The position of a part in its track.

@@ -10,7 +10,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use livetier_sequencer::sources::{AppendRequest, SourceStatus};
+use livetier_sequencer::{
+    sources::{AppendRequest, SourceStatus},
+    text::TextUpload,
+};
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use serde::Deserialize;
@@ -251,6 +254,14 @@ impl IngestClient {
         let target = format!("{}/sources", request.stream);
         let request = Request::new(Method::POST, target, body.into());
         self.send_request(request).await?.parse_json()
+    }
+
+    /// Sends a gateway's subtitles.
+    pub async fn put_text(&self, upload: &TextUpload) -> Result<(), IngestError> {
+        let body = serde_json::to_vec(upload).expect("an upload has only string keys");
+        let target = format!("{}/sources/text", upload.stream);
+        let request = Request::new(Method::POST, target, body.into());
+        self.send_request(request).await.map(drop)
     }
 
     /// Ends the stream.

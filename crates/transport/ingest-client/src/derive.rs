@@ -93,6 +93,7 @@ impl TrackSample {
                 track.language = self.init.language.clone();
                 track.channels = (1..=64).contains(&channels).then_some(channels);
             }
+            MediaFormat::Text => track.kind = TrackKind::Text,
         }
         track
     }

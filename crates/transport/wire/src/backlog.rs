@@ -144,6 +144,10 @@ fn estimate_size(record: &Record) -> usize {
             change: TrackChange::KeyChanged(change),
             ..
         } => size_of::<Record>() + change.key.pssh.len(),
+        Record::TrackChanged {
+            change: TrackChange::TextAdded { cues, .. },
+            ..
+        } => size_of::<Record>() + cues.iter().map(|cue| cue.count_bytes()).sum::<usize>(),
         _ => size_of::<Record>(),
     }
 }

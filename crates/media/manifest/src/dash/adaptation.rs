@@ -4,10 +4,12 @@ use livetier_timeline::{Role, TrackDefinition, TrackKind, VideoRange};
 
 use super::{
     forecast::Recovery,
+    latency::write_latency_signalling,
     periods::{Period, TrackRun},
     template::write_segment_template,
+    text::list_text_runs,
 };
-use crate::{StreamListing, renditions::find_default_track};
+use crate::{StreamListing, format::XmlText, renditions::find_default_track};
 
 pub(super) fn write_adaptation_sets(
     text: &mut String,
@@ -16,7 +18,8 @@ pub(super) fn write_adaptation_sets(
     recovery: Recovery,
 ) {
     let mut sets: Vec<Vec<&TrackRun>> = Vec::new();
-    for run in &period.tracks {
+    let text_runs = list_text_runs(stream, period);
+    for run in period.tracks.iter().chain(&text_runs) {
         match sets
             .iter_mut()
             .find(|set| can_switch(set[0].definition, run.definition))
@@ -29,8 +32,10 @@ pub(super) fn write_adaptation_sets(
     for set in sets {
         write_set_start(
             text,
+            (stream, period),
             set[0],
-            set.iter().any(|run| Some(run.id) == default_id),
+            set.iter()
+                .any(|run| Some(run.id) == default_id || is_default_text(run.definition)),
         );
         for run in set {
             write_representation_start(text, run.definition);
@@ -42,14 +47,20 @@ pub(super) fn write_adaptation_sets(
 }
 
 /// The schema fixes the order of the elements.
-fn write_set_start(text: &mut String, run: &TrackRun, is_default: bool) {
-    let kind = match run.definition.kind {
-        TrackKind::Video => "video",
-        TrackKind::Audio => "audio",
+fn write_set_start(
+    text: &mut String,
+    (stream, period): (&StreamListing, &Period),
+    run: &TrackRun,
+    is_default: bool,
+) {
+    let (kind, media_type) = match run.definition.kind {
+        TrackKind::Video => ("video", "video"),
+        TrackKind::Audio => ("audio", "audio"),
+        TrackKind::Text => ("text", "application"),
     };
     append!(
         text,
-        "  <AdaptationSet id=\"{}\" contentType=\"{kind}\" mimeType=\"{kind}/mp4\" \
+        "  <AdaptationSet id=\"{}\" contentType=\"{kind}\" mimeType=\"{media_type}/mp4\" \
          segmentAlignment=\"true\" startWithSAP=\"1\"",
         run.id.0
     );
@@ -61,10 +72,18 @@ fn write_set_start(text: &mut String, run: &TrackRun, is_default: bool) {
     }
     text.push_str(">\n");
     write_video_range(text, run.definition);
+    if let Some(label) = &run.definition.label {
+        append!(text, "   <Label>{}</Label>\n", XmlText(label));
+    }
+    if run.definition.kind != TrackKind::Text {
+        write_latency_signalling(text, stream, period);
+    }
     write_accessibility(text, run.definition);
     let roles = &run.definition.roles;
     let implied_role = (is_default && roles.is_empty()).then_some(Role::Main);
-    for role in roles.iter().chain(&implied_role) {
+    let text_role =
+        (run.definition.kind == TrackKind::Text && roles.is_empty()).then_some(Role::Subtitle);
+    for role in roles.iter().chain(&implied_role).chain(&text_role) {
         let name = serde_json::json!(role);
         write_descriptor(
             text,
@@ -73,6 +92,10 @@ fn write_set_start(text: &mut String, run: &TrackRun, is_default: bool) {
             name.as_str().unwrap_or_default(),
         );
     }
+}
+
+fn is_default_text(track: &TrackDefinition) -> bool {
+    track.kind == TrackKind::Text && track.default
 }
 
 /// The values are those of ITU-T H.273 for BT.2100.
@@ -151,6 +174,8 @@ fn write_representation_start(text: &mut String, track: &TrackDefinition) {
 /// Whether two tracks belong in one adaptation set.
 fn can_switch(first: &TrackDefinition, second: &TrackDefinition) -> bool {
     first.kind == second.kind
+        && first.kind != TrackKind::Text
+        && (first.kind == TrackKind::Video || first.label == second.label)
         && first.language == second.language
         && first.roles == second.roles
         && first.channels == second.channels

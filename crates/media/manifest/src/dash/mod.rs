@@ -6,8 +6,10 @@
 
 mod adaptation;
 mod forecast;
+mod latency;
 mod periods;
 mod template;
+mod text;
 
 use std::sync::Arc;
 
@@ -309,8 +311,9 @@ impl ManifestWriter<'_> {
         let target_ms = self.get_latency_us() / 1000;
         append!(
             text,
-            " <ServiceDescription id=\"0\">\n  <Latency target=\"{target_ms}\" min=\"{}\" max=\"{}\"/>\n  \
+            " <ServiceDescription id=\"0\">\n  <Latency referenceId=\"{}\" target=\"{target_ms}\" min=\"{}\" max=\"{}\"/>\n  \
              <PlaybackRate min=\"0.95\" max=\"1.1\"/>\n </ServiceDescription>\n",
+            latency::REFERENCE_ID,
             target_ms * 2 / 3,
             target_ms.max(self.stream.definition.window_us() / 1000) * 2,
         );

@@ -58,7 +58,7 @@ pub fn get_dash_version(stream: &StreamListing) -> u128 {
     if stream.ended {
         return u128::MAX;
     }
-    let tracks = || stream.tracks.iter().map(|track| &**track);
+    let tracks = || stream.iter_media_tracks().map(|(_, track)| track);
     let newest = tracks()
         .filter_map(TrackListing::find_newest_position)
         .max()
@@ -97,7 +97,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         }
         // Without stated decode times, the media is taken to start at 0 after each discontinuity.
         let elapsed_us = first.date_us - origin.date_us;
-        let tracks = stream.definition.track_ids();
+        let tracks = stream.definition.media_track_ids();
         let mut period = Period {
             decode_time_us: get_decode_time_us(first).unwrap_or(elapsed_us).max(0),
             tracks: tracks
@@ -145,10 +145,7 @@ pub(super) fn find_expired_period(stream: &StreamListing) -> Option<Period<'_>> 
 /// has begun it, or when one has left its first segment behind.
 fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
     let newest_msns = || {
-        stream
-            .tracks
-            .iter()
-            .map(|track| track.last_position().map(|last| last.msn))
+        (stream.iter_media_tracks()).map(|(_, track)| track.last_position().map(|last| last.msn))
     };
     newest_msns().all(|msn| msn >= Some(first_msn))
         || newest_msns().any(|msn| msn > Some(first_msn))
@@ -161,7 +158,7 @@ fn awaits_kind(stream: &StreamListing, period: &Period) -> bool {
     let is_young =
         (period.tracks.iter()).all(|run| run.msns.end - period.first.msn <= DEAD_TRACK_GAP_COUNT);
     is_young
-        && (stream.definition.tracks.iter().zip(&stream.tracks))
+        && (stream.iter_media_tracks())
             .any(|(definition, track)| !has_kind(definition.kind) && !track.is_dead())
 }
 
@@ -193,8 +190,8 @@ fn iter_video_tracks(stream: &StreamListing) -> impl Iterator<Item = &TrackListi
 
 /// Returns the first segment of each period by its number, from a video track where there is one.
 fn find_period_starts(stream: &StreamListing) -> BTreeMap<u64, SegmentHeader> {
-    let mut tracks: Vec<_> = (stream.definition.tracks.iter().zip(&stream.tracks))
-        .map(|(definition, track)| (definition.kind, &**track))
+    let mut tracks: Vec<_> = (stream.iter_media_tracks())
+        .map(|(definition, track)| (definition.kind, track))
         .collect();
     tracks.sort_by_key(|(kind, _)| *kind != TrackKind::Video);
     let mut starts = BTreeMap::new();
@@ -276,14 +273,9 @@ fn find_run(stream: &StreamListing, id: TrackId, period_msns: Range<u64>) -> Opt
         .map(|entry| entry.duration_us)
         .chain(stream.definition.segment_duration_us)
         .max()?;
-    let definition = (stream.superseded_tracks.iter())
-        .find(|earlier| earlier.track == id && start.msn < earlier.end_msn)
-        .map_or(&stream.definition.tracks[usize::from(id)], |earlier| {
-            &earlier.definition
-        });
     Some(TrackRun {
         id,
-        definition,
+        definition: stream.find_description(id, start.msn),
         listing,
         init: start.init?,
         msns,

@@ -8,3 +8,4 @@ mod descriptions;
 mod fixture;
 mod media_playlist;
 mod multivariant;
+mod subtitles;

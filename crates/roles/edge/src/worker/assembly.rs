@@ -12,7 +12,7 @@ use bytes::Bytes;
 use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
 use livetier_relay::{Fill, FillError, FillReader};
 
-use super::{refusals::Refusals, tracks::TrackRequest};
+use super::{refusals::Refusals, text::RenderedFile, tracks::TrackRequest};
 use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal, rules::MEDIA_START_TIMEOUT};
 
 /// How long a thread keeps its references to a complete file.
@@ -106,6 +106,15 @@ impl Assembly {
         self.append_chunk(bytes);
         self.verified_length = self.received_length;
         self.append_parts([], Some(self.received_length));
+    }
+
+    /// Appends the chunks of `file` that are new.
+    pub fn append_rendered(&mut self, file: RenderedFile) {
+        for bytes in file.chunks.into_iter().skip(self.chunks.len()) {
+            self.append_chunk(bytes);
+        }
+        self.verified_length = self.received_length;
+        self.append_parts([], file.is_complete.then_some(self.received_length));
     }
 
     /// `length` is the length of the whole file, if these are its last parts.

@@ -213,7 +213,10 @@ impl DocumentRequest<'_> {
             self.parse_dash_version(),
             Some(get_dash_version(self.stream)),
         );
-        let is_incomplete = self.stream.tracks.iter().any(|track| !track.has_begun());
+        let is_incomplete = self
+            .stream
+            .iter_media_tracks()
+            .any(|(_, track)| !track.has_begun());
         let is_waiting = player_version == version || (player_version.is_none() && is_incomplete);
         !self.stream.ended
             && (player_version > version || (is_waiting && self.hold_duration < timeout))

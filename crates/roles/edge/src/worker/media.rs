@@ -16,10 +16,15 @@ use foldhash::HashMap;
 use livetier_http::Responder;
 use livetier_manifest::{MediaFile, MediaName, NameStatus};
 use livetier_relay::{FillError, Priority, Relay, Requester};
-use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, Track, TrackId};
+use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, TextFormat, Track, TrackId};
 
 use super::{
-    InboxSender, assembly::Assembly, refusals::Refusals, tracks::TrackRequest, view::StreamView,
+    InboxSender,
+    assembly::Assembly,
+    refusals::Refusals,
+    text::{RenderedFile, render_file},
+    tracks::TrackRequest,
+    view::StreamView,
 };
 use crate::{
     heads::{Caching, MediaHeaders},
@@ -69,6 +74,7 @@ pub struct MediaStore {
 /// What a file consists of.
 enum Layout {
     Inline(Bytes),
+    Rendered(RenderedFile),
     /// `length` is absent while the segment can grow.
     Parts {
         indices: Range<u64>,
@@ -188,6 +194,7 @@ impl MediaStore {
         }
         let headers = MediaHeaders {
             kind: stream.listing.definition.tracks[usize::from(key.track)].kind,
+            is_webvtt: key.name.is_webvtt,
             caching: if stream.is_protected {
                 Caching::Private
             } else {
@@ -232,7 +239,16 @@ impl MediaStore {
             {
                 return Err(MediaError::Gone);
             }
-            find_layout(track, &stream.listing.definition, key.name.file, part_end)
+            let definition = &stream.listing.definition;
+            match definition.tracks[usize::from(key.track)].get_text_format() {
+                format if key.name.is_webvtt && format != Some(TextFormat::WebVtt) => {
+                    Err(MediaError::Gone)
+                }
+                Some(format) => {
+                    render_file(track, format, key.name, part_end).map(Layout::Rendered)
+                }
+                None => find_layout(track, definition, key.name.file, part_end),
+            }
         });
         layout.unwrap_or(Err(MediaError::NotLoaded))
     }
@@ -318,6 +334,10 @@ fn apply_layout(
 ) {
     match layout {
         Layout::Inline(bytes) => assembly.set_bytes(bytes),
+        Layout::Rendered(file) => {
+            assembly.is_live = true;
+            assembly.append_rendered(file);
+        }
         Layout::Parts {
             indices,
             length,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use livetier_http::{RequestId, Responder};
 use livetier_manifest::{Encoding, MediaFile, MediaName, NameStatus, PlaylistRequest};
 use livetier_relay::Relay;
-use livetier_timeline::{Epoch, TrackId};
+use livetier_timeline::{Epoch, TrackId, TrackKind};
 
 use super::{
     media::{MediaError, MediaStore},
@@ -100,6 +100,8 @@ impl TrackService {
         now: Instant,
         responder: &mut dyn Responder,
     ) {
+        let description = stream.listing.definition.tracks.get(usize::from(track));
+        let is_text = description.is_some_and(|description| description.kind == TrackKind::Text);
         let view = &mut stream.tracks[usize::from(track)];
         view.oldest_arrival = None;
         let next_waiters = Vec::with_capacity(view.waiters.len());
@@ -111,6 +113,13 @@ impl TrackService {
                 responder.prefetch_requests(&batch.each_ref().map(|request| request.id));
             }
             let held_ms = (now - request.arrived_at).as_millis() as u32;
+            let mut request = request;
+            if is_text
+                && now >= request.arrived_at + stream.limits.text_hold_timeout
+                && let Target::Playlist { directive, .. } = &mut request.target
+            {
+                *directive = None;
+            }
             self.handle_request(stream, TrackRequest { held_ms, ..request }, now, responder);
         }
     }
@@ -141,8 +150,12 @@ impl TrackService {
                     .get_hold_confirmation()
                     .is_stale(now);
                 let view = &stream.tracks[usize::from(track)];
+                let timeout = match stream.listing.definition.is_text(track) {
+                    true => stream.limits.text_hold_timeout,
+                    false => stream.limits.hold_timeout,
+                };
                 if let Some(arrived_at) = view.oldest_arrival
-                    && (is_stale || now >= arrived_at + stream.limits.hold_timeout)
+                    && (is_stale || now >= arrived_at + timeout)
                 {
                     self.release_waiters(stream, track, now, responder);
                 }

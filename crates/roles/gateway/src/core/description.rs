@@ -132,6 +132,7 @@ impl Measurement {
         let declaration = declaration.cloned().unwrap_or_default();
         if track.kind == TrackKind::Audio {
             track.language = declaration.language.or(track.language);
+            track.label = declaration.label;
             track.roles = declaration.roles;
             if track.roles.is_empty() {
                 track.roles = parse_roles(self.init.roles.iter().map(String::as_str));
@@ -160,6 +161,7 @@ impl Measurement {
 
     fn inherit_properties(&self, track: &mut TrackDefinition, stored: &TrackDefinition) {
         track.language = track.language.take().or(stored.language.clone());
+        track.label = track.label.take().or(stored.label.clone());
         track.captions.clone_from(&stored.captions);
         if track.roles.is_empty() {
             track.roles.clone_from(&stored.roles);

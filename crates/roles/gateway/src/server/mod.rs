@@ -8,6 +8,7 @@ mod health;
 mod registry;
 mod routes;
 mod services;
+mod text;
 
 use std::time::Duration;
 

@@ -9,7 +9,10 @@ use parking_lot::Mutex;
 use tokio::{sync::OwnedSemaphorePermit, time::MissedTickBehavior};
 use tokio_util::task::TaskTracker;
 
-use super::{clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services};
+use super::{
+    clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services,
+    text::TextRegistry,
+};
 use crate::core::{Failure, FailureReason, StreamStatus};
 
 const MAX_STREAMS: usize = 256;
@@ -22,6 +25,7 @@ pub(crate) struct Registry {
     pub services: Arc<Services>,
     /// The tasks that read the encoders' requests.
     pub requests: TaskTracker,
+    pub text: TextRegistry,
     directory: PathBuf,
     _directory_lock: File,
     streams: Mutex<BTreeMap<String, Arc<Driver>>>,
@@ -31,10 +35,13 @@ impl Registry {
     /// Loads the streams in the data directory, and resumes their uploads.
     pub fn open(context: &NodeContext) -> anyhow::Result<Arc<Self>> {
         let directory = context.node().data_dir.join("streams");
+        let services = Arc::new(Services::new(context)?);
         let registry = Arc::new(Self {
-            services: Arc::new(Services::new(context)?),
             requests: TaskTracker::new(),
             _directory_lock: lock_directory(&directory)?,
+            text: TextRegistry::open(services.clone())
+                .context("cannot load the spooled subtitles")?,
+            services,
             directory,
             streams: Mutex::default(),
         });

@@ -11,7 +11,11 @@ use axum::{
 use livetier_node::{InvalidToken, Permission, build_error_response};
 use livetier_timeline::validate_name;
 
-use super::{body::BodyReader, registry::Registry};
+use super::{
+    body::BodyReader,
+    registry::Registry,
+    text::{Detection, Detector, TextRequest, receive_text},
+};
 use crate::core::{Failure, FailureReason};
 
 /// Stands for the stream in failures of requests that name no valid one.
@@ -101,7 +105,8 @@ async fn receive_upload(
     match request.method {
         Method::PUT | Method::POST => {
             let body = BodyReader::new(&request.headers, body)?;
-            forward_body(registry, stream, path, body, authorize).await?;
+            let uri = &request.uri;
+            forward_body(registry, TextRequest { stream, path, uri }, body, authorize).await?;
         }
         // The encoder deletes segments that leave its own window. Ours expire on the origins.
         Method::DELETE => {}
@@ -120,14 +125,28 @@ async fn receive_upload(
 /// so a revoked token ends a long request.
 async fn forward_body(
     registry: &Registry,
-    stream: &str,
-    path: &str,
+    request: TextRequest<'_>,
     mut body: BodyReader,
     authorize: impl Fn() -> Result<(), Failure>,
 ) -> Result<(), Failure> {
+    let TextRequest { stream, path, .. } = request;
     let (driver, _permit) = registry.open_stream(stream)?;
     let (id, mut reply) = driver.open_request(path);
+    let mut text_prefix = None;
     let read_body = async {
+        match Detector::new(&registry.text, request)
+            .read_prefix(&mut body)
+            .await?
+        {
+            Detection::Media(bytes) => {
+                authorize()?;
+                driver.handle_body(id, bytes).await?;
+            }
+            Detection::Text(bytes) => {
+                text_prefix = Some(bytes);
+                return Ok(());
+            }
+        }
         while let Some(chunk) = body.read_chunk().await? {
             authorize()?;
             driver.handle_body(id, chunk).await?;
@@ -141,5 +160,8 @@ async fn forward_body(
         }
         early_reply = &mut reply => early_reply,
     };
-    reply.expect("the driver keeps the sender until the reply")
+    match text_prefix {
+        Some(prefix) => receive_text(&registry.text, request, (prefix, body), authorize).await,
+        None => reply.expect("the driver keeps the sender until the reply"),
+    }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use livetier_ingest_client::{IngestClient, IngestError};
 use livetier_node::{ClusterAccess, Config, NodeContext, TokenScope};
 use livetier_sequencer::sources::{AppendRequest, SourceSettings, SourceStatus};
+use livetier_sequencer::text::TextUpload;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -112,6 +113,10 @@ impl Services {
             }
             kind
         })
+    }
+
+    pub async fn put_text(&self, upload: &TextUpload) -> Result<(), IngestError> {
+        self.client.put_text(upload).await
     }
 
     /// Keeps the client's origins, authorities and token up to date with the configuration.

@@ -10,6 +10,7 @@ mod recordings;
 mod recovery;
 mod request;
 mod streams;
+mod text;
 
 use std::sync::Arc;
 
@@ -80,6 +81,18 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(
             "/v1/streams/{stream}/sources/{source}/tracks/{track}",
             get(recordings::get_recording),
+        )
+        .route(
+            "/v1/streams/{stream}/tracks/{track}/cues",
+            post(text::post_cues),
+        )
+        .route(
+            "/v1/streams/{stream}/sources/text",
+            post(text::post_source_text),
+        )
+        .route(
+            "/v1/streams/{stream}/tracks/{track}/label",
+            put(streams::put_label),
         )
         .route(FORCE_RECOVERY_PATH, post(recovery::force_recovery))
         .fallback(reject_path)

@@ -259,7 +259,9 @@ pub(super) fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Resu
 }
 
 /// Checking the name before the proposal bounds the size of a batch's log entry.
-fn deserialize_writer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<String, D::Error> {
+pub(super) fn deserialize_writer<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<String, D::Error> {
     let writer = String::deserialize(deserializer)?;
     if !writer.is_empty() {
         validate_name("writer", &writer).map_err(D::Error::custom)?;
@@ -267,7 +269,7 @@ fn deserialize_writer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<String
     Ok(writer)
 }
 
-fn deserialize_date<'a, D: Deserializer<'a>>(
+pub(super) fn deserialize_date<'a, D: Deserializer<'a>>(
     deserializer: D,
 ) -> Result<Option<Timestamp>, D::Error> {
     let text = String::deserialize(deserializer)?;

@@ -73,6 +73,7 @@ pub(super) async fn get_recording(mut request: IngestRequest) -> IngestResult {
     let content_type = match recording.description.kind {
         TrackKind::Video => "video/mp4",
         TrackKind::Audio => "audio/mp4",
+        TrackKind::Text => "application/mp4",
     };
     // With a Content-Length, every client notices a body that a failed read has cut short.
     let length = [(CONTENT_LENGTH, total_bytes)];

@@ -165,6 +165,25 @@ pub(super) async fn put_track(mut request: IngestRequest) -> IngestResult {
         .map(build_creation_response)
 }
 
+pub(super) async fn put_label(mut request: IngestRequest) -> IngestResult {
+    #[derive(Deserialize)]
+    struct LabelBody {
+        label: String,
+    }
+    request.authorize_publisher().await?;
+    let (stream, track) = request.parse_path().await?;
+    request.reject_query()?;
+    let LabelBody { label } = request.read_json().await?;
+    (request
+        .commit_command(Command::PutLabel {
+            stream,
+            track,
+            label,
+        })
+        .await)
+        .map(build_creation_response)
+}
+
 pub(super) async fn insert_gaps(mut request: IngestRequest) -> IngestResult<Json<Value>> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]

@@ -192,6 +192,12 @@ impl AppendRequest {
 fn validate_append(append: &TrackAppend) -> Result<(), Rejection> {
     validate_name("track name", &append.track)?;
     (append.description.iter()).try_for_each(|description| description.validate())?;
+    if (append.description.iter()).any(|description| description.get_text_format().is_some()) {
+        return Err(Rejection::Invalid(format!(
+            "track {:?} has subtitles, which a source does not record",
+            append.track
+        )));
+    }
     for bytes in &append.sections {
         let description = "the initialization section's size in bytes";
         validate_size(description, bytes.len() as u64, MAX_INIT_BYTES as u64)?;

@@ -63,7 +63,8 @@ pub(super) fn inherit_publication(
     rules: SegmentRules,
 ) -> Option<Publication> {
     let (mut cursors, mut newest, mut has_evidence) = (BTreeMap::new(), Vec::new(), false);
-    for ((id, track), definition) in stream.iter_tracks().zip(&stream.definition.tracks) {
+    for (id, track) in stream.iter_media_tracks() {
+        let definition = &stream.definition.tracks[usize::from(id)];
         let Some(segment) = track.segments().back() else {
             continue;
         };

@@ -381,7 +381,7 @@ fn list_published_sections(stream: &Stream) -> BTreeMap<String, InitId> {
 /// Counts the parts that the tracks in `track_mask` have had.
 fn count_parts(stream: &Stream, track_mask: u64) -> u64 {
     let tracks = stream
-        .iter_tracks()
+        .iter_media_tracks()
         .filter(|(id, _)| track_mask >> id.0 & 1 == 1);
     tracks.map(|(_, track)| track.part_indices().end).sum()
 }

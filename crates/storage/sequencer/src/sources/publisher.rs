@@ -79,7 +79,7 @@ impl Publisher<'_, '_> {
         });
         steps.min_by_key(|(track, part, _)| match grid.get_kind(*track) {
             TrackKind::Video => part.start_us,
-            TrackKind::Audio => part.end_us + part.duration_us() / 2,
+            TrackKind::Audio | TrackKind::Text => part.end_us + part.duration_us() / 2,
         })
     }
 
@@ -230,7 +230,7 @@ impl Publisher<'_, '_> {
         let is_chosen = match grid.get_kind(track) {
             TrackKind::Video => grid.find_video_boundary(msn).is_none(),
             // Unmarked audio stays on the predicted grid, so that rounding does not accumulate.
-            TrackKind::Audio => {
+            TrackKind::Audio | TrackKind::Text => {
                 let distance_us = part.start_us.abs_diff(grid.get_boundary(msn));
                 !grid.has_video()
                     && msn > grid.publication.anchor.msn

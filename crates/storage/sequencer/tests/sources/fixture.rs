@@ -76,6 +76,11 @@ impl Fixture {
         self.pending.sort_by_key(|upload| upload.part.arrived_at_us);
     }
 
+    /// Changes each part that has not been sent yet.
+    pub fn edit_uploads(&mut self, edit: impl Fn(&mut Upload)) {
+        self.pending.iter_mut().for_each(edit);
+    }
+
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
         self.sequencer.apply_command(&command, &mut Vec::new())
     }

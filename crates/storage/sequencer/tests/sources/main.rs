@@ -9,4 +9,5 @@ mod operators;
 mod random;
 mod recordings;
 mod segments;
+mod subtitles;
 mod switches;

@@ -100,7 +100,9 @@ impl Loader {
 
     /// Counts the parts whose deadline has passed as missing. Called when parts stop being due.
     pub fn record_overdue_parts(&mut self, session: &Session, context: &mut Context) {
-        let Some(from_us) = session.due_from_us.filter(|_| self.loaded_us != i64::MAX) else {
+        let Some(from_us) = (session.due_from_us)
+            .filter(|_| self.loaded_us != i64::MAX && !self.reloader.source.is_subtitles)
+        else {
             return;
         };
         self.last_scheduled_us = self.last_scheduled_us.max(from_us - self.part_duration_us);
@@ -303,6 +305,7 @@ impl Loader {
             session.record_bitrate(bandwidth, new_us, context);
         }
         match (key, publication) {
+            _ if self.reloader.source.is_subtitles => {}
             (ObjectKey::Part(position), Some(publication)) => {
                 self.last_scheduled_us = publication.time_us;
                 session.record_part(track, position, publication, exchange.end_us, context);

@@ -45,7 +45,7 @@ pub struct Player {
     schedule: Schedule,
     entry: EntryRequest,
     presentation: Option<Presentation>,
-    /// The variant, then its separate audio. Empty until there is a presentation.
+    /// The variant, then its separate audio, then subtitles. Empty until there is a presentation.
     loaders: Vec<Loader>,
     ceiling_fraction: f64,
     target_duration_us: u64,
@@ -215,6 +215,7 @@ impl Player {
     fn get_loaded_us(&self) -> i64 {
         self.loaders
             .iter()
+            .filter(|loader| !loader.reloader.source.is_subtitles)
             .map(|loader| loader.loaded_us)
             .min()
             .unwrap_or(0)

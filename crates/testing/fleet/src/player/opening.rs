@@ -96,6 +96,12 @@ impl Player {
         let rendition = &ladder[self.get_ceiling_index(ladder.len())];
         self.move_to(route, Ending::Cancelled, context);
         self.loaders = rendition.iter_sources().map(Loader::new).collect();
+        let index = viewer.seed as usize % rendition.subtitles.len().max(1);
+        let subtitles = rendition
+            .subtitles
+            .get(index)
+            .filter(|_| viewer.has_subtitles);
+        self.loaders.extend(subtitles.map(Loader::new));
         let group = &viewer.plan.config;
         let limited_bit_s = Some(group.limited_rate_factor * rendition.main.bandwidth as f64)
             .filter(|rate| viewer.is_rate_limited && *rate > 0.0);

@@ -8,7 +8,7 @@ use crate::clock::{SECOND_US, to_microseconds};
 use crate::exchange::Exchange;
 use crate::net::Ending;
 use crate::playlist::Route;
-use crate::validator::{Outcome, Rendition};
+use crate::validator::Outcome;
 
 const MIN_RETRY_DELAY_US: u64 = 100_000;
 const MAX_RETRY_DELAY_US: u64 = SECOND_US;
@@ -111,10 +111,13 @@ impl Player {
             // Another pathway may have other paths, and then the old playlist is of no use.
             let source = ladder
                 .iter()
-                .flat_map(Rendition::iter_sources)
+                .flat_map(|rendition| rendition.iter_sources().chain(&rendition.subtitles))
                 .find(|source| source.track == reloader.source.track);
             if let Some(source) = source.filter(|source| !Rc::ptr_eq(source, &reloader.source)) {
                 reloader.switch_source(source.clone(), context);
+                if source.is_subtitles {
+                    loader.next_source = source.clone();
+                }
             }
         }
     }

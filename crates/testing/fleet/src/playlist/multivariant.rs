@@ -8,6 +8,7 @@ use super::{Attributes, parse_lines};
 use crate::site::{Resolver, Resource, Site};
 
 const AUDIO_CODECS: [&str; 6] = ["mp4a", "ac-3", "ec-3", "ac-4", "opus", "flac"];
+const PATHWAY_ATTRIBUTES: [&str; 3] = ["GROUP-ID", "STABLE-RENDITION-ID", "URI"];
 
 /// The pathways and variants of a stream. Both are empty if the text was a media playlist.
 #[derive(Default)]
@@ -36,6 +37,8 @@ pub struct Variant {
     pub kind: MediaKind,
     /// The default audio rendition: its index in its group, and its playlist.
     pub audio: Option<(usize, Resource)>,
+    /// Each subtitle rendition: its playlist, and its attributes that all pathways share.
+    pub subtitles: Vec<(Resource, String)>,
 }
 
 impl Multivariant {
@@ -48,9 +51,7 @@ impl Multivariant {
             match name {
                 "" => variants.extend(pending.take().map(|attributes| (attributes, value))),
                 "#EXT-X-STREAM-INF" => pending = Some(attributes),
-                "#EXT-X-MEDIA" if attributes.get_text("TYPE") == Some("AUDIO") => {
-                    renditions.push(attributes)
-                }
+                "#EXT-X-MEDIA" => renditions.push(attributes),
                 "#EXT-X-CONTENT-STEERING" => steering = Some(attributes),
                 _ => {}
             }
@@ -109,10 +110,21 @@ impl Multivariant {
                 ..resource
             })
         };
-        let group = renditions
-            .iter()
-            .filter(|rendition| rendition.get_text("GROUP-ID") == attributes.get_text("AUDIO"));
-        let default = group
+        let iter_group = |kind| {
+            renditions.iter().filter(move |rendition| {
+                rendition.get_text("TYPE") == Some(kind)
+                    && rendition.get_text("GROUP-ID") == attributes.get_text(kind)
+            })
+        };
+        let mut subtitles = Vec::new();
+        for rendition in iter_group("SUBTITLES") {
+            let pairs = rendition
+                .iter_pairs()
+                .filter(|(key, _)| !PATHWAY_ATTRIBUTES.contains(key));
+            let text = Vec::from_iter(pairs.map(|(key, value)| format!("{key}={value}"))).join(",");
+            subtitles.push((resolve_playlist(rendition.require_text("URI")?)?, text));
+        }
+        let default = iter_group("AUDIO")
             .enumerate()
             .min_by_key(|(_, rendition)| !rendition.has_flag("DEFAULT"));
         let audio = match default
@@ -127,7 +139,12 @@ impl Multivariant {
                 .any(|name| codec.trim().to_ascii_lowercase().starts_with(name))
         };
         let kind = match attributes.get_text("CODECS") {
-            Some(codecs) if codecs.split(',').all(is_audio) => MediaKind::Audio,
+            Some(codecs)
+                if (codecs.split(','))
+                    .all(|codec| is_audio(codec) || codec.starts_with("stpp")) =>
+            {
+                MediaKind::Audio
+            }
             _ => MediaKind::Video,
         };
         self.pathways[pathway].push(Variant {
@@ -135,6 +152,7 @@ impl Multivariant {
             bandwidth,
             kind,
             audio,
+            subtitles,
         });
         Ok(())
     }

@@ -8,6 +8,7 @@ mod freshness;
 mod media;
 mod presentation;
 mod reloads;
+mod subtitles;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -28,7 +29,7 @@ use crate::playlist::{MediaPlaylist, Segment};
 use crate::site::{EdgeId, Sites};
 use document::decode_document;
 pub use media::{AcceptedMedia, Publication, get_init_key};
-pub use presentation::{Presentation, Rendition, Source};
+pub use presentation::{Presentation, Source};
 
 /// Bounds the history of a sampled viewer to about half an hour.
 const MAX_SAMPLED_REQUESTS: usize = 20_000;
@@ -72,6 +73,7 @@ struct Track {
     target_duration_us: Option<u64>,
     listed: archive::ListedRange,
     date_ranges: date_ranges::KnownDateRanges,
+    subtitle_tags: Vec<subtitles::KnownTag>,
     /// By edge, the highest segment number of a rewind that got 404 or 410, with that request.
     denied_rewinds: BTreeMap<EdgeId, (u64, RequestRecord)>,
 }
@@ -104,6 +106,7 @@ impl Track {
             target_duration_us: None,
             listed: archive::ListedRange::default(),
             date_ranges: date_ranges::KnownDateRanges::default(),
+            subtitle_tags: Vec::new(),
             denied_rewinds: BTreeMap::new(),
         }
     }

@@ -26,10 +26,11 @@ pub struct Presentation {
     ladders: Vec<Vec<Rendition>>,
 }
 
-/// A variant and its separate audio, if it has one.
+/// A variant with its separate audio and its subtitles, if it has any.
 pub struct Rendition {
     pub main: Rc<Source>,
     pub audio: Option<Rc<Source>>,
+    pub subtitles: Vec<Rc<Source>>,
 }
 
 /// A media playlist, on whichever edge.
@@ -39,6 +40,8 @@ pub struct Source {
     pub track: usize,
     /// The variant's BANDWIDTH; 0 if there is none.
     pub bandwidth: u64,
+    /// Playback does not wait for it, and its parts do not count for the gates.
+    pub is_subtitles: bool,
     /// The latest distinct bodies, newest first.
     pub(super) cache: RefCell<VecDeque<CachedPlaylist>>,
     pub(super) known_run: RefCell<Option<KnownRun>>,
@@ -98,7 +101,19 @@ impl Validator {
                 bandwidth: 0,
                 kind: MediaKind::Video,
                 audio: None,
+                subtitles: Vec::new(),
             }]);
+        }
+        let variant = pathways.iter().flatten().next();
+        for (index, (_, tag)) in
+            (0..).zip(variant.into_iter().flat_map(|variant| &variant.subtitles))
+        {
+            let track = self.intern_track(TrackId {
+                stream: stream.to_owned(),
+                kind: MediaKind::Subtitles,
+                index,
+            });
+            self.check_subtitle_tag(track, tag, exchange);
         }
         let ladders = pathways
             .into_iter()
@@ -176,21 +191,24 @@ impl Validator {
                 audio: variant
                     .audio
                     .map(|(index, playlist)| intern(MediaKind::Audio, index, playlist, 0)),
+                subtitles: (variant.subtitles.into_iter().enumerate())
+                    .map(|(index, (playlist, _))| intern(MediaKind::Subtitles, index, playlist, 0))
+                    .collect(),
             });
         }
         ladder.sort_by_key(|rendition| rendition.main.bandwidth);
         ladder
     }
 
+    fn intern_track(&mut self, id: TrackId) -> usize {
+        (self.tracks.iter().position(|track| track.id == id)).unwrap_or_else(|| {
+            self.tracks.push(Track::new(id));
+            self.tracks.len() - 1
+        })
+    }
+
     fn intern_source(&mut self, id: TrackId, resource: Resource, bandwidth: u64) -> Rc<Source> {
-        let track = self
-            .tracks
-            .iter()
-            .position(|track| track.id == id)
-            .unwrap_or_else(|| {
-                self.tracks.push(Track::new(id));
-                self.tracks.len() - 1
-            });
+        let (is_subtitles, track) = (id.kind == MediaKind::Subtitles, self.intern_track(id));
         let key = (
             track,
             resource.site.as_ref().map(|site| site.index),
@@ -203,6 +221,7 @@ impl Validator {
                 resource,
                 track,
                 bandwidth,
+                is_subtitles,
                 cache: RefCell::default(),
                 known_run: RefCell::default(),
             })

@@ -5,6 +5,7 @@ mod predicates;
 mod sequences;
 mod server;
 mod stream;
+mod subtitles;
 mod tags;
 
 use std::cell::Cell;

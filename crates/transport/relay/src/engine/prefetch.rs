@@ -220,6 +220,10 @@ impl Prefetcher {
                     self.remove_track(key, transfers, environment);
                     continue;
                 };
+                // The records of a text track have all its content.
+                if stream.definition.is_text(key.1) {
+                    continue;
+                }
                 transfers.apply_track(key, track, stream.ended, upstreams, environment);
                 let state = self.tracks.entry(key).or_default();
                 let is_selected = self.selection.contains_stream(stream.epoch);

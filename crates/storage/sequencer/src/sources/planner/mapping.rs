@@ -121,6 +121,7 @@ fn format_alias(name: &str, description: &TrackDefinition) -> String {
     let suffix = match description.kind {
         TrackKind::Video => "-video",
         TrackKind::Audio => "-audio",
+        TrackKind::Text => "-text",
     };
     format!(
         "{}{suffix}",
@@ -188,11 +189,21 @@ impl Planner<'_> {
             actions
                 .extend(recording.and_then(|recording| self.correct_description(track, recording)));
         }
+        // A DASH period cannot gain captions, so a new one begins, with the same dates.
+        if actions.iter().any(|action| self.adds_captions(action)) {
+            actions.push(Action::ShiftDates { offset_us: 0 });
+        }
         Decision {
             actions,
             track_mask: 0,
         }
         .into_option()
+    }
+
+    fn adds_captions(&self, action: &Action) -> bool {
+        let tracks = &self.stream.definition.tracks;
+        matches!(action, Action::PutTrack { description: new, .. }
+            if (tracks.iter()).any(|old| old.name == new.name && old.captions != new.captions))
     }
 
     /// `get_msn` returns the segment up to which a new track has gaps, or `None` to leave it out.
@@ -207,7 +218,7 @@ impl Planner<'_> {
             .definition
             .tracks
             .iter()
-            .any(|track| track.default);
+            .any(|track| track.default && track.kind == TrackKind::Audio);
         let targets = map_tracks(self.stream, source, publication).into_iter();
         let actions = targets.filter_map(|(source_track, target)| {
             let (Target::New(name), recording) = (target, &source.tracks[source_track]) else {
@@ -241,6 +252,7 @@ impl Planner<'_> {
             ..recording.description.clone()
         };
         new.language = new.language.or(old.language.clone());
+        new.label = new.label.or(old.label.clone());
         if new.roles.is_empty() {
             new.roles.clone_from(&old.roles);
         }
@@ -250,7 +262,10 @@ impl Planner<'_> {
         }));
         let duration_us = recording.parts.back()?.end_us - recording.parts.front()?.start_us;
         let is_replaced = match differs_only_in_measurements(old, &new) {
-            true => duration_us >= MIN_MEASUREMENT_US && has_other_rates(old, &new),
+            true => {
+                old.label != new.label
+                    || (duration_us >= MIN_MEASUREMENT_US && has_other_rates(old, &new))
+            }
             false => (self.stream.superseded_tracks.len() as u64) < MAX_SUPERSEDED_TRACKS,
         };
         is_replaced.then_some(Action::PutTrack {

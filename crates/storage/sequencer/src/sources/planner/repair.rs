@@ -41,7 +41,7 @@ impl Planner<'_> {
         }
         // Whether one track or all have a hole is known only once each has been detached at its own.
         let (mut breaks, mut decision) = (Decision::default(), Decision::default());
-        let mut ids = Vec::from_iter(self.stream.definition.track_ids());
+        let mut ids = Vec::from_iter(self.stream.definition.media_track_ids());
         ids.sort_by_key(|&track| grid.get_kind(track) != TrackKind::Video);
         for track in ids {
             let mapped = tracks.get(&track).copied();
@@ -384,7 +384,7 @@ pub(super) fn release_track(grid: Grid, track: TrackId) -> Action {
     let mut rules = grid.publication.rules;
     match grid.get_kind(track) {
         TrackKind::Video => rules.follows_scene_cuts = false,
-        TrackKind::Audio => rules.awaits_video = false,
+        TrackKind::Audio | TrackKind::Text => rules.awaits_video = false,
     }
     Action::SetRules(rules)
 }
@@ -392,7 +392,7 @@ pub(super) fn release_track(grid: Grid, track: TrackId) -> Action {
 fn get_tolerance_us(kind: TrackKind) -> i64 {
     match kind {
         TrackKind::Video => FRAME_TOLERANCE_US,
-        TrackKind::Audio => BOUNDARY_TOLERANCE_US,
+        TrackKind::Audio | TrackKind::Text => BOUNDARY_TOLERANCE_US,
     }
 }
 

@@ -142,7 +142,7 @@ impl<'a> Planner<'a> {
         let first_at_us = source.get_first_arrival_us().unwrap_or(0);
         let has_gap = |track: &Track| track.segments().back().is_some_and(|last| last.is_gap());
         let mapped = self.list_mapped_tracks(source, None);
-        let mut tracks = self.stream.iter_tracks();
+        let mut tracks = self.stream.iter_media_tracks();
         let is_complete = tracks.all(|(id, track)| mapped.contains_key(&id) || has_gap(track));
         let is_stuck =
             |earlier: &Source| inputs.clocks.now_us - earlier.appended_at_us > STUCK_BACKLOG_US;
@@ -326,7 +326,7 @@ impl<'a> Planner<'a> {
             min_capture_us = self.estimate_published_capture(source)
                 - match recording.description.kind {
                     TrackKind::Video => FRAME_TOLERANCE_US,
-                    TrackKind::Audio => AUDIO_TOLERANCE_US,
+                    TrackKind::Audio | TrackKind::Text => AUDIO_TOLERANCE_US,
                 };
         }
         let first_index = (passed_us.map_or(0, |time_us| recording.find_index_after(time_us))).max(
@@ -381,7 +381,7 @@ impl<'a> Planner<'a> {
             return (self.state.publication.as_ref()).map_or(0, |old| {
                 let times_us = old.cursors.values().map(|cursor| cursor.last.arrived_at_us);
                 (times_us.max())
-                    .filter(|_| old.cursors.len() == self.stream.tracks.len())
+                    .filter(|_| old.cursors.len() == self.stream.iter_media_tracks().count())
                     .unwrap_or(old.published_at_us)
             });
         }

@@ -1,0 +1,81 @@
+//! The files of a text track, which the edge renders without a fetch.
+
+use livetier_sequencer::{Command, text::TextUpload};
+use livetier_timeline::{Cue, TrackDefinition, TrackKind};
+use reqwest::Version;
+
+use crate::fixture::{STREAM, TestEdge};
+
+test_both_versions!(
+    text_is_released_with_its_video_and_never_changes,
+    reload_of_an_idle_text_track_gets_the_current_playlist,
+);
+
+/// Starts an edge with two parts of video, and the track `text` with a cue from 0.7 to 1.5 s.
+async fn start_edge(version: Version) -> TestEdge {
+    let edge = TestEdge::start(version, 2).await;
+    let track = TrackDefinition {
+        name: "text".into(),
+        kind: TrackKind::Text,
+        bandwidth: 1000,
+        codecs: "wvtt".into(),
+        ..TrackDefinition::default()
+    };
+    let upload = TextUpload {
+        stream: STREAM.into(),
+        track: track.clone(),
+        cues: vec![Cue {
+            start_us: 700_000,
+            end_us: 1_500_000,
+            text: "Goal".into(),
+            ..Cue::default()
+        }],
+        ..TextUpload::default()
+    };
+    for command in [
+        Command::PutTrack {
+            stream: STREAM.into(),
+            description: track.into(),
+            from_msn: None,
+            writer: String::new(),
+        },
+        Command::PutText {
+            upload: upload.into(),
+            received_at_us: 0,
+        },
+    ] {
+        edge.upstream.apply_command(command).unwrap();
+    }
+    edge
+}
+
+async fn text_is_released_with_its_video_and_never_changes(version: Version) {
+    let edge = start_edge(version).await;
+    let part = edge.hold_request("../text/p2.vtt").await;
+    let segment = edge.hold_request("../text/s0.vtt").await;
+    let growing = edge.fetch_response("../text/s0.m4s").await;
+    assert_eq!(growing.headers()["content-type"], "application/mp4");
+    edge.publish_parts(2..7);
+    for task in [part, segment] {
+        let response = task.await.unwrap();
+        assert_eq!(response.headers()["content-type"], "text/vtt; charset=utf-8");
+        let text = response.text().await.unwrap();
+        assert!(text.ends_with("MPEGTS:0\n\n00:00:00.700 --> 00:00:01.500\nGoal\n\n"), "{text}");
+    }
+    let mut chunks = Vec::new();
+    for index in 0..6 {
+        let response = edge.fetch_response(&format!("../text/p{index}.m4s")).await;
+        chunks.extend(response.bytes().await.unwrap());
+    }
+    assert_eq!(growing.bytes().await.unwrap(), chunks);
+    assert!(!edge.fetch_text("../text/p1.vtt").await.contains("Goal"));
+    assert_eq!(edge.fetch_status("p1.vtt").await, 404);
+}
+
+async fn reload_of_an_idle_text_track_gets_the_current_playlist(version: Version) {
+    let edge = start_edge(version).await;
+    let response = (edge.fetch_response("../text/live.m3u8?_HLS_msn=0&_HLS_part=2")).await;
+    assert_eq!(response.headers()["cache-control"], "no-store");
+    let text = response.error_for_status().unwrap().text().await.unwrap();
+    assert!(text.contains("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p2.vtt\""), "{text}");
+}

@@ -1,0 +1,299 @@
+//! One stream's subtitle sections, and its uploads that the origins do not hold yet. Both are on disk.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use livetier_cmaf::InitSection;
+use livetier_ingest_client::IngestError;
+use livetier_sequencer::text::TextUpload;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    core::{Disk, Failure, FailureReason},
+    paths::{self, SectionFile},
+    server::{directory::Directory, services::Services},
+};
+
+const SECTIONS_FILE: &str = "sections.json";
+const UPLOAD_SUFFIX: &str = ".upload";
+/// The oldest section is forgotten beyond this count.
+const MAX_SECTIONS: usize = 256;
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// An encoder may send its next video only after this reply, so the origins are not awaited longer.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) struct Outbox {
+    stream: String,
+    directory: Directory,
+    services: Arc<Services>,
+    state: Mutex<State>,
+    /// Orders the writes of [`SECTIONS_FILE`].
+    sections_lock: tokio::sync::Mutex<()>,
+}
+
+struct State {
+    /// Oldest first.
+    sections: VecDeque<Section>,
+    /// The size of each upload on disk, by its number. A task uploads them while there are any.
+    backlog: BTreeMap<u64, usize>,
+    next_number: u64,
+    used_at: Instant,
+}
+
+struct Section {
+    stored: StoredSection,
+    name: String,
+    init: Arc<InitSection>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct StoredSection {
+    run: Option<String>,
+    file: String,
+    bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredUpload {
+    /// On the wall clock, because the process may restart.
+    received_at_us: i64,
+    upload: TextUpload,
+}
+
+impl Outbox {
+    /// Loads the stream from `directory`, and resumes its uploads. Blocks.
+    pub fn load(
+        stream: &str,
+        directory: PathBuf,
+        services: Arc<Services>,
+    ) -> io::Result<Arc<Self>> {
+        let directory = Directory(directory);
+        let mut backlog = BTreeMap::new();
+        for name in directory.list_files()? {
+            if let Some(number) = name
+                .strip_suffix(UPLOAD_SUFFIX)
+                .and_then(|stem| stem.parse().ok())
+            {
+                backlog.insert(
+                    number,
+                    std::fs::metadata(directory.0.join(&name))?.len() as usize,
+                );
+            }
+        }
+        // Without its section, a track's next fragment gets `missing_init`.
+        let bytes = directory.read_file(SECTIONS_FILE).unwrap_or_default();
+        let stored: Vec<StoredSection> = serde_json::from_slice(&bytes).unwrap_or_default();
+        let sections = stored.into_iter().filter_map(|stored| {
+            let init = InitSection::parse_text(&stored.bytes).ok()?;
+            Some(Section::new(stored, init.into()))
+        });
+        let has_backlog = !backlog.is_empty();
+        let outbox = Arc::new(Self {
+            stream: stream.into(),
+            directory,
+            services,
+            state: Mutex::new(State {
+                sections: sections.collect(),
+                next_number: backlog.keys().next_back().map_or(0, |number| number + 1),
+                backlog,
+                used_at: Instant::now(),
+            }),
+            sections_lock: tokio::sync::Mutex::default(),
+        });
+        if has_backlog {
+            tokio::spawn(outbox.clone().upload_backlog());
+        }
+        Ok(outbox)
+    }
+
+    pub fn get_last_use(&self) -> Instant {
+        self.state.lock().used_at
+    }
+
+    /// Returns the name and the section of the text track to which the segment `file` belongs.
+    pub fn find_section(
+        &self,
+        run: Option<&str>,
+        file: &str,
+    ) -> Option<(String, Arc<InitSection>)> {
+        let state = self.state.lock();
+        let find_track = |name: &str| {
+            let mut sections = state.sections.iter();
+            sections.find(|section| section.matches_file(run, name, file))
+        };
+        let (name, _) = paths::find_segment_track(file, |name| {
+            Some(SectionFile::new(
+                &find_track(name)?.stored.file,
+                &find_track(name)?.init,
+            ))
+        })?;
+        find_track(&name).map(|section| (name.clone(), section.init.clone()))
+    }
+
+    /// Returns once the section is on disk.
+    pub async fn insert_section(
+        self: &Arc<Self>,
+        run: Option<&str>,
+        file: &str,
+        init: Arc<InitSection>,
+    ) -> Result<(), Failure> {
+        let stored = StoredSection {
+            run: run.map(String::from),
+            file: file.into(),
+            bytes: init.bytes.clone(),
+        };
+        self.remove_section(run, file);
+        {
+            let sections = &mut self.state.lock().sections;
+            sections.push_back(Section::new(stored, init));
+            sections.drain(..sections.len().saturating_sub(MAX_SECTIONS));
+        }
+        self.clone().write_sections().await
+    }
+
+    /// Forgets the text track whose section was uploaded to `file`.
+    pub fn forget_section(self: &Arc<Self>, run: Option<&str>, file: &str) {
+        if self.remove_section(run, file) {
+            tokio::spawn(self.clone().write_sections());
+        }
+    }
+
+    /// Returns once the origins hold `upload`, or it is on disk.
+    pub async fn send_upload(self: &Arc<Self>, upload: TextUpload) -> Result<(), Failure> {
+        let received_at_us = self.services.clock.get_time().wall_us;
+        let has_backlog = {
+            let mut state = self.state.lock();
+            state.used_at = Instant::now();
+            !state.backlog.is_empty()
+        };
+        if !has_backlog
+            && let Ok(Some(result)) =
+                tokio::time::timeout(REPLY_TIMEOUT, self.call_origins(&upload)).await
+        {
+            return result;
+        }
+        let stored = StoredUpload {
+            received_at_us,
+            upload,
+        };
+        let bytes = serde_json::to_vec(&stored).expect("an upload has only string keys");
+        let (byte_count, number) = (bytes.len(), self.reserve_number(bytes.len())?);
+        self.write_file(format!("{number}{UPLOAD_SUFFIX}"), bytes)
+            .await?;
+        let backlog = &mut self.state.lock().backlog;
+        backlog.insert(number, byte_count);
+        if backlog.len() == 1 {
+            tokio::spawn(self.clone().upload_backlog());
+        }
+        Ok(())
+    }
+
+    fn remove_section(&self, run: Option<&str>, file: &str) -> bool {
+        let (sections, name) = (
+            &mut self.state.lock().sections,
+            paths::derive_init_track(file),
+        );
+        let index = (sections.iter()).position(|section| section.matches_file(run, &name, file));
+        index.and_then(|index| sections.remove(index)).is_some()
+    }
+
+    fn reserve_number(&self, byte_count: usize) -> Result<u64, Failure> {
+        let mut state = self.state.lock();
+        if state.backlog.values().sum::<usize>() + byte_count > MAX_BACKLOG_BYTES {
+            return Err(FailureReason::Storage.with_message(format!(
+                "the origins do not answer, and the stream's spooled subtitles have reached {MAX_BACKLOG_BYTES} bytes"
+            )));
+        }
+        state.next_number += 1;
+        Ok(state.next_number - 1)
+    }
+
+    async fn upload_backlog(self: Arc<Self>) {
+        let mut next_number = self.state.lock().backlog.keys().next().copied();
+        while let Some(number) = next_number {
+            let path = self.directory.0.join(format!("{number}{UPLOAD_SUFFIX}"));
+            let bytes = tokio::fs::read(&path).await;
+            let result = match bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+                Ok(stored) => self.repeat_upload(stored).await,
+                Err(error) => Err(FailureReason::Storage.with_message(format!(
+                    "the subtitles in {} are lost: {error}",
+                    path.display()
+                ))),
+            };
+            if let Err(failure) = result {
+                self.services.health.report_failure(&self.stream, &failure);
+            }
+            // A file that remains is uploaded again after a restart, which has no further effect.
+            tokio::fs::remove_file(path).await.ok();
+            let backlog = &mut self.state.lock().backlog;
+            backlog.remove(&number);
+            next_number = backlog.keys().next().copied();
+        }
+    }
+
+    async fn repeat_upload(&self, mut stored: StoredUpload) -> Result<(), Failure> {
+        loop {
+            stored.upload.age_us =
+                (self.services.clock.get_time().wall_us - stored.received_at_us).max(0);
+            match self.call_origins(&stored.upload).await {
+                Some(result) => return result,
+                None => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Returns `None` if the upload may succeed later.
+    async fn call_origins(&self, upload: &TextUpload) -> Option<Result<(), Failure>> {
+        match self.services.put_text(upload).await {
+            Ok(()) => Some(Ok(())),
+            Err(IngestError::Rejected {
+                status: 400 | 413,
+                message,
+            }) => Some(Err(FailureReason::Incompatible.with_message(message))),
+            Err(_) => None,
+        }
+    }
+
+    async fn write_sections(self: Arc<Self>) -> Result<(), Failure> {
+        let _guard = self.sections_lock.lock().await;
+        let stored = Vec::from_iter(
+            (self.state.lock().sections.iter()).map(|section| section.stored.clone()),
+        );
+        let bytes = serde_json::to_vec(&stored).expect("a section has only string keys");
+        self.write_file(SECTIONS_FILE.into(), bytes).await
+    }
+
+    async fn write_file(self: &Arc<Self>, name: String, bytes: Vec<u8>) -> Result<(), Failure> {
+        let outbox = self.clone();
+        let write = tokio::task::spawn_blocking(move || {
+            outbox.directory.write_file(&name, &[bytes.into()])
+        });
+        let result = write.await.unwrap_or_else(|error| Err(error.into()));
+        result.map_err(|error| {
+            FailureReason::Storage
+                .with_message(format!("cannot write subtitles to the spool: {error}"))
+        })
+    }
+}
+
+impl Section {
+    fn new(stored: StoredSection, init: Arc<InitSection>) -> Self {
+        let name = paths::derive_init_track(&stored.file);
+        Self { stored, name, init }
+    }
+
+    /// Whether this is the section of the track `name` at `file`. Tracks can differ only in their extensions.
+    fn matches_file(&self, run: Option<&str>, name: &str, file: &str) -> bool {
+        (self.stored.run.as_deref(), &*self.name) == (run, name)
+            && paths::is_text_file(&self.stored.file) == paths::is_text_file(file)
+            && !paths::has_media_extension(file)
+    }
+}

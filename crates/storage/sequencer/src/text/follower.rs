@@ -1,0 +1,214 @@
+//! Gives a text track the segments of the video, part by part, whether or not it has cues.
+
+use bytes::Bytes;
+use livetier_timeline::{
+    Checksum, InitId, Part, Segment, SegmentHeader, Stream, TrackChange, TrackId, TrackKind,
+};
+
+use super::{
+    feed::{ActiveFeed, SegmentTimes},
+    schedule::{Schedule, Slot},
+};
+use crate::editor::StreamEditor;
+
+/// Bounds the work of one command. The next command or tick continues.
+const MAX_PARTS_PER_COMMAND: usize = 2048;
+/// A track that is added to a running stream gets this many earlier segments, which is more than a
+/// new viewer's playlist has.
+const MAX_EARLIER_SEGMENTS: u64 = 300;
+/// Keeps sums of a direct writer's decode times in range.
+const MAX_DECODE_TIME_US: u64 = 1 << 60;
+
+/// Extends one text track.
+pub(super) struct Follower<'a, 'b> {
+    pub editor: &'b mut StreamEditor<'a>,
+    pub track: TrackId,
+    pub schedule: &'b mut Schedule,
+    pub feeds: Vec<ActiveFeed<'b>>,
+}
+
+/// What a text track does next.
+enum Step {
+    Close,
+    /// With the header, if the part begins a segment, and whether it ends the segment.
+    Append(Slot, Option<SegmentHeader>, bool),
+}
+
+impl Follower<'_, '_> {
+    /// Publishes the segments before `end_msn`. Without the cluster time `now_us`, nothing waits.
+    pub fn publish_parts(&mut self, end_msn: u64, now_us: Option<i64>) {
+        for _ in 0..MAX_PARTS_PER_COMMAND {
+            match self.find_next_step(end_msn) {
+                None => return,
+                Some(Step::Close) => {
+                    (self.editor).emit_change(self.track, TrackChange::SegmentClosed)
+                }
+                Some(Step::Append(slot, header, is_last)) => {
+                    if now_us
+                        .is_some_and(|now_us| self.schedule.should_wait(&slot, &self.feeds, now_us))
+                    {
+                        return;
+                    }
+                    self.append_part(&slot, header, is_last);
+                }
+            }
+        }
+    }
+
+    fn find_next_step(&self, end_msn: u64) -> Option<Step> {
+        let (stream, track) = (self.editor.stream(), self.editor.get_track(self.track));
+        let msn = (track.next_position().map(|next| next.msn)).or_else(|| self.find_first_msn())?;
+        let open = track.get_open_segment();
+        let reference = match find_reference(stream, msn).filter(|_| msn < end_msn) {
+            Some(reference) => reference,
+            // Only a full disk makes the video's open segment expire.
+            None if open.is_some() && Some(msn) < find_oldest_msn(stream) => {
+                return Some(Step::Close);
+            }
+            None => return None,
+        };
+        let header = open.map_or_else(|| create_header(stream, reference), |open| open.header);
+        let published_us = open.map_or(0, |open| i64::from(open.duration_us));
+        let max_duration_us = stream.definition.max_segment_duration_us() as i64;
+        let duration_us = (reference.end_date_us() - header.date_us).clamp(1, max_duration_us);
+        let (remaining_us, target_us) = (
+            duration_us - published_us,
+            stream.definition.part_target_us() as i64,
+        );
+        if remaining_us <= 0 {
+            return reference.closed.then_some(Step::Close);
+        }
+        // The parts of the renditions end at slightly different times.
+        if !reference.closed && 2 * remaining_us < target_us {
+            return None;
+        }
+        let part_count = (remaining_us + target_us - 1) / target_us;
+        let segment = get_segment_times(header);
+        let start_us = segment.decode_time_us + published_us;
+        let slot = Slot {
+            segment,
+            range_us: start_us..start_us + remaining_us / part_count,
+            segment_duration_us: get_segment_duration_us(stream),
+        };
+        let header = open.is_none().then_some(header);
+        Some(Step::Append(
+            slot,
+            header,
+            reference.closed && part_count == 1,
+        ))
+    }
+
+    fn find_first_msn(&self) -> Option<u64> {
+        let earliest_msn = (self.editor.get_next_common_msn()).saturating_sub(MAX_EARLIER_SEGMENTS);
+        Some(find_oldest_msn(self.editor.stream())?.max(earliest_msn))
+    }
+
+    fn append_part(&mut self, slot: &Slot, header: Option<SegmentHeader>, is_last: bool) {
+        let header = header.map(|header| SegmentHeader {
+            init: self.select_definitions(),
+            ..header
+        });
+        let open = self.editor.get_track(self.track).get_open_segment();
+        let cues = (self.schedule).take_cues(slot, &mut self.feeds, open.map(Segment::cues));
+        let part = Part {
+            duration_us: (slot.range_us.end - slot.range_us.start) as u32,
+            length: 0,
+            checksum: Checksum([0; 16]),
+            independent: true,
+            last: is_last,
+        };
+        let index = self.editor.get_track(self.track).part_indices().end;
+        (self.editor).emit_change(
+            self.track,
+            TrackChange::TextAdded {
+                index,
+                header,
+                part,
+                cues,
+            },
+        );
+        self.editor.record_segment_time(self.track);
+    }
+
+    /// The initialization section of a text track holds its `STYLE` and `REGION` blocks.
+    fn select_definitions(&mut self) -> Option<InitId> {
+        let newest = self.editor.get_track(self.track).segments().back();
+        let previous = newest.and_then(|segment| segment.header.init);
+        let mut texts = self.feeds.iter().map(|active| &active.feed.definitions);
+        let text = texts.find(|text| !text.is_empty());
+        let bytes = text.map(|text| Bytes::copy_from_slice(text.as_bytes()));
+        (bytes.and_then(|bytes| self.editor.add_init(self.track, bytes).ok()))
+            .or(previous)
+            .or_else(|| self.editor.add_init(self.track, Bytes::new()).ok())
+    }
+}
+
+/// Returns the segment whose times segment `msn` of a text track has: the longest of the video, or
+/// else of the audio. `None` while the video may still begin it.
+pub(super) fn find_reference(stream: &Stream, msn: u64) -> Option<&Segment> {
+    let (mut best, mut awaits_video, mut has_later_segment) = (None, false, false);
+    for (track, definition) in stream.tracks.iter().zip(&stream.definition.tracks) {
+        let is_video = match definition.kind {
+            TrackKind::Text => continue,
+            kind => kind == TrackKind::Video,
+        };
+        let newest = track.segments().back();
+        has_later_segment |= newest.is_some_and(|newest| newest.header.msn > msn);
+        match track.get_segment(msn) {
+            Some(segment) => {
+                let rank = (
+                    !segment.is_gap(),
+                    is_video,
+                    segment.end_date_us(),
+                    segment.closed,
+                );
+                if best.is_none_or(|(best_rank, _)| rank > best_rank) {
+                    best = Some((rank, segment));
+                }
+            }
+            None => awaits_video |= is_video && !newest.is_some_and(Segment::is_gap),
+        }
+    }
+    let ((has_media, is_video, ..), segment) = best?;
+    ((has_media && is_video) || !awaits_video || has_later_segment).then_some(segment)
+}
+
+/// Returns the header of the text segment that follows `reference`. It always has a decode time.
+pub(super) fn create_header(stream: &Stream, reference: &Segment) -> SegmentHeader {
+    let header = reference.header;
+    // Without a stated decode time, media counts from 0 after each discontinuity, as in DASH.
+    let derive_time_us = || {
+        let tracks = stream.tracks.iter().zip(&stream.definition.tracks);
+        let starts = tracks.filter_map(|(track, definition)| {
+            let mut starts = track.period_starts().iter();
+            let start = starts
+                .find(|start| start.discontinuity_sequence == header.discontinuity_sequence)?;
+            Some((start, definition.kind != TrackKind::Video))
+        });
+        let (start, _) = starts.min_by_key(|(start, is_other_kind)| (start.msn, *is_other_kind))?;
+        (start.decode_time_us.unwrap_or(0)).checked_add_signed(header.date_us - start.date_us)
+    };
+    let time_us = header.decode_time_us.or_else(derive_time_us).unwrap_or(0);
+    SegmentHeader {
+        decode_time_us: Some(time_us.min(MAX_DECODE_TIME_US)),
+        ..header
+    }
+}
+
+/// `header` is the result of [`create_header`].
+pub(super) fn get_segment_times(header: SegmentHeader) -> SegmentTimes {
+    SegmentTimes {
+        decode_time_us: header.decode_time_us.unwrap_or(0) as i64,
+        program_date_us: header.date_us + header.program_date_offset_us,
+    }
+}
+
+pub(super) fn get_segment_duration_us(stream: &Stream) -> i64 {
+    let definition = &stream.definition;
+    (definition.segment_duration_us).map_or(definition.target_duration_us() as i64, i64::from)
+}
+
+fn find_oldest_msn(stream: &Stream) -> Option<u64> {
+    let tracks = stream.definition.media_track_ids();
+    (tracks.filter_map(|track| stream.tracks[usize::from(track)].first_listed_msn())).min()
+}

@@ -1,0 +1,58 @@
+# Subtitles as cues in the timeline
+
+## The problem
+
+A gateway answered every subtitle track with 400. The requirement was WebVTT and IMSC from stock packagers, where a sparse,
+late or dead text track never holds up the other tracks, never causes a switch of sources, and never stalls a player.
+
+## Where the text lives
+
+| Option | Verdict |
+|---|---|
+| A third kind of recording in each source, published part by part like audio | Not built. The planner waits for, pads and compares every track of a source, so each rule would need an exception, and a missed one would be a switch or a delay. A silent track gets gaps only after 6 s, and Shaka loads no video that is a segment ahead of its text. The empty parts would need stored bytes that no encoder has sent. The packagers' formats also do not match the players: hls.js reads no `wvtt`. |
+| A rendition that only the edge derives from the video's playlist | Not built. It cannot wait at all, so text that follows its whole segment of video by a few milliseconds would always be 2 s late. It also stops with the rendition that it copies. |
+| A track of the timeline whose segments hold cues, which the state machine extends after each command | Chosen. |
+
+The chosen track reuses blocking reloads, deltas, history, expiry, clips and incarnations. Its state is outside the sources, so
+no plan can read it. `subtitles_change_nothing_in_audio_and_video` compares the audio and video tracks, and the times of their
+publication, with those of the same run without text. Edges render WebVTT for HLS and `wvtt` for DASH from the same cues, and
+fetch nothing. The cost is memory: every node has the cues of the window, and a change of the rendered bytes needs a protocol version.
+
+## How long a part waits for its text
+
+A published part is immutable, so a late cue is either awaited or moved. The input was ffmpeg with 2 s segments and 0.33 s
+parts, and Shaka Packager's text segments with one cue of 1.5 s each, uploaded 0.1 s after their end. The video carried its frame
+number, and headless Chromium recorded the active cues at each frame, for 30 s with one restart of the encoder.
+
+| Rule | hls.js | Shaka, HLS | Shaka, DASH | dash.js |
+|---|---|---|---|---|
+| Wait until 0.5 s after the segment's end | Mostly under 0.1 to 1.1 s of each cue, some never. Reloads timed out. | 0.5 to 1.3 s of each cue, and **a freeze of 0.7 s in most segments** | All of each cue | 0.6 to 1.2 s of each cue |
+| Wait 0.3 s for each part, and then delay the cue | All of each cue, 2 s late | The same, without those freezes | The same | The same |
+
+The first rule was my guess, because it keeps the encoder's times. It fails because a viewer 1 s behind the live edge has passed
+most of a segment before its text exists, and because Shaka's `MAX_RUN_AHEAD_SEGMENTS_` stops the video for the text. The
+second keeps exact times where the text is early or the video arrives in whole segments too. With text 2.5 s early, all four
+displayed each cue from within 0.1 s of its start.
+
+Not built: exact times in the segment files beside delayed ones in the parts. Rewinding viewers would gain 2 s of accuracy, but
+a segment would no longer have its parts' content, and the schedule would exist twice.
+
+## What the players needed
+
+| Finding | Change |
+|---|---|
+| hls.js times a blocking reload out after 0.8 target durations, counts the timeouts of all playlists together, and treats the third as fatal. With subtitles selected, an encoder's restart of 2 s stopped it for good (`audioTrackLoadTimeOut`). | An edge answers a held reload of a text track after three quarters of that time, with the current playlist. This breaks the letter of the blocking reload, for text only. |
+| With WebVTT and IMSC in one group, Shaka parsed IMSC as WebVTT, raised error 2000 and stopped. hls.js takes every rendition for IMSC if the variant's `CODECS` names it. | The variant names IMSC only if all text is IMSC. Otherwise the rendition has a `CODECS` attribute, which Shaka reads. |
+| By its source, hls.js drops a cue whose identifier it has seen, and takes each `mdat` box for one IMSC document. | Identifiers are dropped, and each document gets its own fragment. |
+| dash.js does not load a track that joins a period later. | A period lists its text with the video's segment timeline, and the edge holds the request. |
+
+## Captions that start late
+
+A DASH period keeps the descriptions with which it began, so captions that appeared later were never declared there. A period
+that begins where the description changes would lose its start once that segment expires, unless the timeline stored it. The planner
+instead proposes a discontinuity with unchanged dates, which needs no new record and loses no media.
+
+## `ProducerReferenceTime`
+
+dash.js adds the difference between that element's wall clock and the presentation time to its latency target. The manifest's
+`UTCTiming` is the stream's own clock, on which the difference is 0. The HLS program date, which can be shifted, would have been wrong here.
