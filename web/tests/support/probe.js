@@ -4,7 +4,7 @@ import { createPathwayLoader } from "../../pathway-loader.js";
 import { handleCancelledHints } from "../../shaka-preload-hints.js";
 import { addRecovery } from "../../shaka-recovery.js";
 
-/** @typedef {"hls.js" | "hls.js with loader" | "Shaka" | "Shaka with config" | "Shaka with recovery" | "dash.js"} PlayerKind */
+/** @typedef {"hls.js" | "hls.js with loader" | "hls.js with credentials" | "Shaka" | "Shaka with config" | "Shaka with recovery" | "dash.js"} PlayerKind */
 
 const SAMPLE_INTERVAL_MS = 25;
 /** A playback position that stands still for longer than this is a stall. */
@@ -47,6 +47,12 @@ export class PlaybackProbe {
     if (kind === "Shaka with config")
       return this.#startShaka(url, shakaConfig, handleCancelledHints);
     if (kind === "Shaka with recovery") return this.#startShaka(url, shakaConfig, addRecovery);
+    if (kind === "hls.js with credentials")
+      return this.#startHlsJs(url, {
+        xhrSetup: (request) => {
+          request.withCredentials = true;
+        },
+      });
     return this.#startHlsJs(url, kind === "hls.js" ? {} : { loader: createPathwayLoader() });
   }
 

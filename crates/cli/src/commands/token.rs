@@ -16,7 +16,7 @@ use crate::{
     output::{print_json, print_line, print_table},
 };
 
-/// Create, list and revoke ingest and admin tokens
+/// Create, list and revoke ingest, admin and cache tokens
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -43,10 +43,10 @@ enum Action {
 
 #[derive(clap::Args)]
 struct CreateArguments {
-    /// `ingest` or `admin`
+    /// `ingest`, `admin`, or `cache` for a CDN in front of protected streams
     #[arg(long, default_value_t = TokenScope::Ingest)]
     scope: TokenScope,
-    /// Limit an ingest token to this stream; may be repeated
+    /// Limit an ingest or a cache token to this stream; may be repeated
     #[arg(long = "stream", value_name = "NAME")]
     streams: Vec<String>,
     /// Also store it as the token that commands and gateways use
@@ -109,8 +109,13 @@ fn revoke_token(path: &Path, id: &str) -> Result<()> {
 }
 
 fn edit_tokens(path: &Path, edit: impl FnOnce(&mut Vec<TokenEntry>)) -> Result<()> {
+    edit_config(path, |config| edit(&mut config.tokens))
+}
+
+/// The caller must hold the lock of the configuration at `path`.
+pub fn edit_config(path: &Path, edit: impl FnOnce(&mut Config)) -> Result<()> {
     let mut config = Config::load_unresolved(path)?;
-    edit(&mut config.tokens);
+    edit(&mut config);
     config.validate()?;
     write_config(path, &config)?;
     if path.with_file_name(HOSTS_DIRECTORY_NAME).exists() {

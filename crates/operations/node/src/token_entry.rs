@@ -3,7 +3,7 @@
 use aws_lc_rs::{constant_time, digest};
 use serde::{Deserialize, Serialize};
 
-/// The kind of a token. Neither kind includes the other.
+/// The kind of a token. No kind includes another.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString,
 )]
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub enum TokenScope {
     Ingest,
     Admin,
+    /// A cache in front of the edges, which checks playback tokens itself.
+    Cache,
 }
 
 /// One `[[tokens]]` entry.
@@ -21,7 +23,7 @@ pub struct TokenEntry {
     pub scope: TokenScope,
     #[serde(with = "hex::serde")]
     pub sha256: [u8; 32],
-    /// The streams that an ingest token may publish. The default is all streams.
+    /// The streams that an ingest token may publish, or a cache token may read. The default is all streams.
     pub streams: Option<Vec<String>>,
 }
 
@@ -30,6 +32,7 @@ pub struct TokenEntry {
 pub enum Permission<'a> {
     Ingest { stream: &'a str },
     Admin,
+    Cache { stream: &'a str },
 }
 
 impl TokenEntry {
@@ -53,16 +56,13 @@ impl TokenEntry {
     }
 
     pub(crate) fn has_permission(&self, permission: Permission) -> bool {
-        match permission {
-            Permission::Admin => self.scope == TokenScope::Admin,
-            Permission::Ingest { stream } => {
-                self.scope == TokenScope::Ingest
-                    && self
-                        .streams
-                        .as_ref()
-                        .is_none_or(|names| names.iter().any(|name| name == stream))
-            }
-        }
+        let (scope, stream) = match permission {
+            Permission::Admin => return self.scope == TokenScope::Admin,
+            Permission::Ingest { stream } => (TokenScope::Ingest, stream),
+            Permission::Cache { stream } => (TokenScope::Cache, stream),
+        };
+        self.scope == scope
+            && (self.streams.as_ref()).is_none_or(|names| names.iter().any(|name| name == stream))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Ingest and admin tokens. The configuration holds only their SHA-256 hashes.
+//! Ingest, admin and cache tokens. The configuration holds only their SHA-256 hashes.
 
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -18,24 +18,29 @@ impl Config {
         headers: &HeaderMap,
         permission: Permission,
     ) -> Result<(), InvalidToken> {
-        let token = extract_token(headers).ok_or(InvalidToken)?;
+        self.authorize_token(&extract_token(headers).ok_or(InvalidToken)?, permission)
+    }
+
+    /// Checks `token`, in constant time.
+    pub fn authorize_token(&self, token: &str, permission: Permission) -> Result<(), InvalidToken> {
         let mut candidates = self
             .tokens
             .iter()
             .filter(|entry| entry.has_permission(permission));
         candidates
-            .any(|entry| entry.matches_token(&token))
+            .any(|entry| entry.matches_token(token))
             .then_some(())
             .ok_or(InvalidToken)
     }
 
-    /// Returns a checksum of the tokens and of the protected streams, whatever their order.
+    /// Returns a checksum of the tokens, the protected streams and the revocations, whatever their order.
     pub(crate) fn compute_access_checksum(&self) -> String {
         let tokens = self
             .tokens
             .iter()
             .map(|entry| serde_json::json!(entry).to_string());
         let mut rules: Vec<_> = tokens.chain(self.edge.protected_streams.clone()).collect();
+        rules.extend(self.edge.revoked_tokens.iter().cloned());
         rules.sort_unstable();
         hex::encode(hash_token(&rules.join("\n")))
     }

@@ -15,7 +15,10 @@ use crate::refusal::Refusal;
 pub const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
 const ALLOWED_METHODS: &str = "GET, HEAD, OPTIONS";
 
-type Headers = Vec<(HeaderName, HeaderValue)>;
+/// The time for which a cache may rely on its check of a playback token: that of [`Caching::Access`].
+pub const ACCESS_LIFETIME_S: u64 = 30;
+
+pub type Headers = Vec<(HeaderName, HeaderValue)>;
 
 /// A complete response that one thread can send any number of times.
 #[derive(Clone, Debug)]
@@ -35,6 +38,8 @@ pub enum Caching {
     Immutable,
     /// Media of a protected stream, which a shared cache would serve without checking the token.
     Private,
+    /// The answer to a cache that checks a playback token.
+    Access,
 }
 
 /// The headers that all responses for one media file share.
@@ -49,6 +54,20 @@ pub struct MediaHeaders {
 enum HeadKey {
     Document(&'static str, Encoding, Caching),
     Media(MediaHeaders),
+}
+
+impl Caching {
+    /// Returns the value of `Cache-Control`.
+    pub fn to_header_value(self) -> HeaderValue {
+        HeaderValue::from_static(match self {
+            Self::Never => "no-store",
+            // Without the second directive, Varnish serves the expired copy for 10 s more.
+            Self::Briefly => "max-age=1, stale-while-revalidate=0",
+            Self::Immutable => "max-age=86400, immutable",
+            Self::Private => "private, max-age=86400, immutable",
+            Self::Access => "max-age=30, stale-while-revalidate=0",
+        })
+    }
 }
 
 impl Response {
@@ -106,6 +125,18 @@ impl Response {
         )
     }
 
+    /// Creates the answer that allows a cache to serve a token's holder.
+    pub fn create_access(caching: Caching, depends_on_address: bool) -> Self {
+        let mut headers = create_headers("text/plain", caching);
+        if depends_on_address {
+            headers.push((header::VARY, HeaderValue::from_static("x-forwarded-for")));
+        }
+        Self::new(
+            &ResponseHead::new(StatusCode::OK, headers, None),
+            Vec::new(),
+        )
+    }
+
     pub fn create_redirect(location: HeaderValue) -> Self {
         let mut headers = create_headers("text/plain", Caching::Never);
         headers.push((header::LOCATION, location));
@@ -115,7 +146,8 @@ impl Response {
         )
     }
 
-    /// Creates the answer to OPTIONS, which allows `Range` and the CMCD headers.
+    /// Creates the answer to OPTIONS, which allows `Range` and the CMCD headers. The wildcard covers
+    /// neither `Authorization` nor a request with credentials.
     pub fn create_preflight() -> Self {
         let headers = [
             (header::ALLOW, ALLOWED_METHODS),
@@ -123,7 +155,7 @@ impl Response {
             (header::ACCESS_CONTROL_ALLOW_METHODS, ALLOWED_METHODS),
             (
                 header::ACCESS_CONTROL_ALLOW_HEADERS,
-                "range, cmcd-object, cmcd-request, cmcd-session, cmcd-status, *",
+                "range, authorization, cmcd-object, cmcd-request, cmcd-session, cmcd-status, *",
             ),
             (header::ACCESS_CONTROL_MAX_AGE, "86400"),
         ];
@@ -210,19 +242,9 @@ fn get_or_create_head(key: HeadKey, create_head: impl FnOnce() -> ResponseHead) 
 }
 
 fn create_headers(content_type: &'static str, caching: Caching) -> Headers {
-    let cache_control = match caching {
-        Caching::Never => "no-store",
-        // Without the second directive, Varnish serves the expired copy for 10 s more.
-        Caching::Briefly => "max-age=1, stale-while-revalidate=0",
-        Caching::Immutable => "max-age=86400, immutable",
-        Caching::Private => "private, max-age=86400, immutable",
-    };
     vec![
         (header::CONTENT_TYPE, HeaderValue::from_static(content_type)),
-        (
-            header::CACHE_CONTROL,
-            HeaderValue::from_static(cache_control),
-        ),
+        (header::CACHE_CONTROL, caching.to_header_value()),
         (
             header::ACCESS_CONTROL_ALLOW_ORIGIN,
             HeaderValue::from_static("*"),

@@ -33,7 +33,7 @@ use livetier_node::NodeContext;
 use livetier_relay::{Relay, RelayOptions};
 pub use service::Edge;
 pub use ticket_key::advance_ticket_keys;
-pub use token::PlaybackKeys;
+pub use token::{Claims, PlaybackKeys};
 
 /// Runs an edge until the node shuts down.
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {

@@ -10,6 +10,7 @@ pub enum Refusal {
     InvalidTime,
     TooFarAhead,
     InvalidToken,
+    InvalidCacheToken,
     NotFound,
     OutsideWindow,
     MethodNotAllowed,
@@ -42,6 +43,10 @@ impl Refusal {
             Self::InvalidToken => (
                 StatusCode::FORBIDDEN,
                 "the playback token is missing, invalid or expired\n",
+            ),
+            Self::InvalidCacheToken => (
+                StatusCode::FORBIDDEN,
+                "Livetier-Cache-Token is not a cache token for this stream\n",
             ),
             Self::NotFound => (StatusCode::NOT_FOUND, "no such stream, track or file\n"),
             Self::OutsideWindow => (

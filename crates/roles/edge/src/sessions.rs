@@ -257,6 +257,7 @@ mod tests {
                 accepts_brotli: false,
                 is_gstreamer: false,
                 cmcd_headers: "",
+                extra_headers: Default::default(),
             };
             let route = Route::parse(request.path).unwrap();
             sessions

@@ -156,6 +156,7 @@ impl ManualEdge {
             accepts_brotli: false,
             is_gstreamer: false,
             cmcd_headers: "",
+            extra_headers: Default::default(),
         };
         self.server.now = now;
         self.server.open.insert(id, ManualResponse::default());

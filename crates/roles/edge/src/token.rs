@@ -3,6 +3,9 @@
 //! A token is `1.{expiry}.{viewer}.{signature}`: the format version, Unix time in seconds, an
 //! identifier that the issuer chooses, and the first 16 bytes, in unpadded base64url, of the
 //! HMAC-SHA256 of `{stream}/1.{expiry}.{viewer}`.
+//!
+//! Version 2 is `2.{expiry}.{networks}.{viewer}.{signature}`. `networks` is a list of address ranges
+//! with commas, in unpadded base64url.
 
 use std::path::Path;
 
@@ -10,17 +13,51 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use livetier_manifest::parse_decimal;
-use livetier_node::read_text_file;
+use livetier_node::{read_text_file, settings::Networks};
 
 /// The largest number of keys in a key file. An invalid token costs one HMAC for each.
 const MAX_KEY_COUNT: usize = 4;
 const MIN_KEY_LENGTH: usize = 32;
-pub(crate) const MAX_TOKEN_LENGTH: usize = 128;
+const MAX_TOKEN_LENGTH: usize = 512;
+pub(crate) const MAX_UNRESTRICTED_TOKEN_LENGTH: usize = 128;
 const SIGNATURE_LENGTH: usize = 16;
 
 /// The keys that edges accept, oldest first. The newest one signs.
 #[derive(Clone, Default)]
 pub struct PlaybackKeys(Vec<(String, hmac::Key)>);
+
+/// What a token states.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Claims<'a> {
+    /// The token without its signature.
+    pub text: &'a str,
+    pub expiry_s: u64,
+    /// The token is valid only for clients in these.
+    pub networks: Option<Networks>,
+}
+
+impl<'a> Claims<'a> {
+    /// Parses a token without its signature.
+    pub fn parse(text: &'a str) -> Option<Self> {
+        let (version, rest) = text.split_once('.')?;
+        let (expiry_s, rest) = rest.split_once('.')?;
+        let networks = match version {
+            "1" => None,
+            "2" => {
+                let list = BASE64_URL_SAFE_NO_PAD
+                    .decode(rest.split_once('.')?.0)
+                    .ok()?;
+                Some(str::from_utf8(&list).ok()?.parse().ok()?)
+            }
+            _ => return None,
+        };
+        Some(Self {
+            text,
+            expiry_s: parse_decimal(expiry_s.as_bytes())?,
+            networks,
+        })
+    }
+}
 
 impl PlaybackKeys {
     /// Reads the key file at `path`, which has one key on each line.
@@ -63,26 +100,42 @@ impl PlaybackKeys {
 
     /// Creates a token that lets `viewer` play `stream_name` until the Unix time `expiry_s`.
     pub fn create_token(&self, stream_name: &str, viewer: &str, expiry_s: u64) -> Result<String> {
+        self.create_restricted_token(stream_name, viewer, expiry_s, None)
+    }
+
+    /// Like [`Self::create_token`], but only for clients in `networks`, if there are any.
+    pub fn create_restricted_token(
+        &self,
+        stream_name: &str,
+        viewer: &str,
+        expiry_s: u64,
+        networks: Option<&Networks>,
+    ) -> Result<String> {
         let (_, key) = self.0.last().context("there is no playback key")?;
         livetier_timeline::validate_name("stream", stream_name)?;
         livetier_timeline::validate_name("viewer", viewer)?;
-        let claims = format!("1.{expiry_s}.{viewer}");
+        let claims = match networks.map(|list| BASE64_URL_SAFE_NO_PAD.encode(list.to_string())) {
+            Some(networks) => format!("2.{expiry_s}.{networks}.{viewer}"),
+            None => format!("1.{expiry_s}.{viewer}"),
+        };
         let tag = sign_claims(key, stream_name, &claims);
-        Ok(format!(
-            "{claims}.{}",
-            BASE64_URL_SAFE_NO_PAD.encode(&tag.as_ref()[..SIGNATURE_LENGTH])
-        ))
+        let signature = BASE64_URL_SAFE_NO_PAD.encode(&tag.as_ref()[..SIGNATURE_LENGTH]);
+        let token = format!("{claims}.{signature}");
+        ensure!(
+            token.len() <= MAX_TOKEN_LENGTH,
+            "networks has too many ranges for a token of {MAX_TOKEN_LENGTH} characters"
+        );
+        Ok(token)
     }
 
-    /// Returns the expiry of `token` if one of the keys signed it for `stream_name`. Such a token
+    /// Returns the claims of `token` if one of the keys signed it for `stream_name`. Such a token
     /// is safe without escaping in a URL and in a playlist.
-    pub fn verify_token(&self, stream_name: &str, token: &str) -> Option<u64> {
+    pub fn verify_token<'a>(&self, stream_name: &str, token: &'a str) -> Option<Claims<'a>> {
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         if token.len() > MAX_TOKEN_LENGTH || !token.bytes().all(is_allowed) {
             return None;
         }
         let (claims, encoded_signature) = token.rsplit_once('.')?;
-        let (expiry_s, _) = claims.strip_prefix("1.")?.split_once('.')?;
         let mut signature = [0; MAX_TOKEN_LENGTH];
         let length = BASE64_URL_SAFE_NO_PAD
             .decode_slice(encoded_signature, &mut signature)
@@ -95,7 +148,7 @@ impl PlaybackKeys {
             )
             .is_ok()
         })?;
-        parse_decimal(expiry_s.as_bytes())
+        Claims::parse(claims)
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -157,11 +210,17 @@ mod tests {
         let old_token = keys.create_token("final", "viewer", 100).unwrap();
         keys.add_key().unwrap();
         let new_token = keys.create_token("final", "viewer", 200).unwrap();
-        assert_eq!(keys.verify_token("final", &old_token), Some(100));
+        assert_eq!(
+            keys.verify_token("final", &old_token).unwrap().expiry_s,
+            100
+        );
         assert_eq!(keys.verify_token("other", &old_token), None);
         keys.retire_key().unwrap();
         assert_eq!(keys.verify_token("final", &old_token), None);
-        assert_eq!(keys.verify_token("final", &new_token), Some(200));
+        assert_eq!(
+            keys.verify_token("final", &new_token).unwrap().expiry_s,
+            200
+        );
         assert!(keys.retire_key().is_err());
     }
 

@@ -1,12 +1,13 @@
 //! One client connection: joins its socket, its TLS state and its HTTP session.
 
 use std::io::{self, Read};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 use mio::net::TcpStream;
 
 use crate::exchange::MIN_PROGRESS_BYTES;
+use crate::proxy_protocol::ProxyHeader;
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
 use crate::socket_progress::SocketProgress;
 use crate::tls::{Alert, Handshake, HandshakeConfigs, KeyState, PeerState, RecordLayer, TlsError};
@@ -38,6 +39,10 @@ pub struct Connection {
     /// How the client has ended its input. It may still read.
     input_end: Option<CloseReason>,
     has_socket_error: bool,
+    /// The input begins with a header of the PROXY protocol, which has not been read yet.
+    pub awaits_proxy_header: bool,
+    /// The client's address in that header.
+    pub proxied_address: Option<Box<SocketAddr>>,
     timers: Timers,
 }
 
@@ -109,6 +114,8 @@ impl Connection {
             has_pending_eof: false,
             input_end: None,
             has_socket_error: false,
+            awaits_proxy_header: false,
+            proxied_address: None,
             timers: Timers::default(),
         }
     }
@@ -305,6 +312,7 @@ impl Connection {
         let has_partial_input =
             !self.unread_ciphertext.is_empty() || !self.unread_plaintext.is_empty();
         let awaits_input = self.is_handshaking()
+            || self.awaits_proxy_header
             || (is_idle && has_partial_input)
             || self.session.has_partial_head();
         // A full socket reports space only after the client has read much more than the minimum.
@@ -374,7 +382,9 @@ impl Connection {
 
     /// Returns the number of bytes read, which is 0 if none are available.
     fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, CloseReason> {
-        if !self.has_unread_input() {
+        if !self.has_unread_input()
+            || (self.awaits_proxy_header && !self.read_proxy_header(buffer)?)
+        {
             return Ok(0);
         }
         let count = match self.socket.read(buffer) {
@@ -384,6 +394,27 @@ impl Connection {
         };
         self.is_readable = count == buffer.len() || (self.has_pending_eof && count > 0);
         Ok(count)
+    }
+
+    /// Removes the header from the socket, and returns true, once all of it has arrived.
+    #[cold]
+    fn read_proxy_header(&mut self, buffer: &mut [u8]) -> Result<bool, CloseReason> {
+        let count = match self.socket.peek(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            other => other?,
+        };
+        match ProxyHeader::parse(&buffer[..count]) {
+            ProxyHeader::Complete { length, source } => {
+                self.socket.read_exact(&mut buffer[..length])?;
+                (self.awaits_proxy_header, self.proxied_address) = (false, source.map(Box::new));
+                Ok(true)
+            }
+            ProxyHeader::Incomplete if count < buffer.len() && !self.has_pending_eof => {
+                self.is_readable = false;
+                Ok(false)
+            }
+            _ => Err(CloseReason::Ended),
+        }
     }
 
     /// Returns whether more output may be ready.

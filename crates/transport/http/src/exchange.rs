@@ -6,7 +6,7 @@ use http::{HeaderValue, StatusCode, header};
 
 use crate::batch::{Batch, ChunkQueue};
 use crate::scheduler::TurnKind;
-use crate::{Chunk, Method, Rejection, ResponseHead, SendState};
+use crate::{Chunk, HeadRewrite, Method, Rejection, ResponseHead, SendState};
 
 /// A streamed response reports [`SendState::Full`] at this many queued bytes.
 const HIGH_WATER_BYTES: usize = 256 * 1024;
@@ -29,6 +29,7 @@ const MAX_SMALL_BODY_BYTES: usize = 8 * 1024;
 pub struct Exchange {
     phase: Phase,
     unsent_head: Option<ResponseHead>,
+    pub rewrite: Option<HeadRewrite>,
     body: ChunkQueue,
     /// The part of the declared length that the handler has yet to supply.
     missing_bytes: Option<u64>,
@@ -58,6 +59,7 @@ impl Exchange {
         Self {
             phase: Phase::Held,
             unsent_head: None,
+            rewrite: None,
             body: ChunkQueue::default(),
             missing_bytes: None,
             is_head_request: method == Method::Head,
@@ -173,8 +175,18 @@ impl Exchange {
     /// Takes the head if it can be sent. A head that declares an empty body would complete the
     /// response by itself, so it waits until the handler finishes.
     pub fn take_head(&mut self) -> Option<ResponseHead> {
-        self.unsent_head
-            .take_if(|head| self.phase == Phase::Finished || head.content_length() != Some(0))
+        let head = (self.unsent_head)
+            .take_if(|head| self.phase == Phase::Finished || head.content_length() != Some(0))?;
+        Some(match &self.rewrite {
+            Some(rewrite) => rewrite.apply(&head),
+            None => head,
+        })
+    }
+
+    /// Replaces the response, of which nothing has been sent, with `other`.
+    pub fn replace_response(&mut self, other: Self) {
+        let rewrite = self.rewrite.take();
+        *self = Self { rewrite, ..other };
     }
 
     /// The body bytes that can be sent. The last byte of a declared length waits until the handler

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use crate::{Chunk, Request, RequestId, ResponseHead};
+use crate::{Chunk, HeadRewrite, Request, RequestId, ResponseHead};
 
 /// For this long after its admission, a new client fills its buffer, so nothing of it is deferred.
 pub const STARTUP_DURATION: Duration = Duration::from_secs(1);
@@ -21,6 +21,12 @@ pub trait Handler: 'static {
     /// Whether a new connection may come from a client that is admitted on another one. It then precedes
     /// those of a surge.
     fn expects_connection(&self, _peer_address: SocketAddr) -> bool {
+        false
+    }
+
+    /// Whether a new connection must begin with a header of the PROXY protocol. The source in that
+    /// header becomes its [`ConnectionInfo::peer_address`].
+    fn expects_proxy_header(&self, _peer_address: SocketAddr) -> bool {
         false
     }
 
@@ -74,6 +80,9 @@ pub trait Responder {
     /// Sends the head of a streamed response. Returns false if `id` is stale or its response has
     /// started.
     fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool;
+
+    /// Applies `rewrite` to the head that `id` will get, instead of any earlier one.
+    fn rewrite_head(&mut self, _id: RequestId, _rewrite: &HeadRewrite) {}
 
     /// Queues a reference to `chunk`, however much is queued already.
     fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState;

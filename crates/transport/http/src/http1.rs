@@ -8,7 +8,7 @@ use crate::batch::Batch;
 use crate::exchange::{Exchange, Phase};
 use crate::request::{RawRequest, accepts_coding, append_to_list, is_gstreamer};
 use crate::session::{MAX_HEAD_BYTES, SessionContext, SlowReader};
-use crate::{Limits, Method, Rejection};
+use crate::{ExtraHeader, Limits, Method, Rejection};
 
 const MAX_HEADER_COUNT: usize = 100;
 
@@ -160,7 +160,7 @@ impl Session {
             Err(_) => return Err(Rejection::MalformedRequest),
         };
         self.is_http10 = parsed.version == Some(0);
-        let fields = Fields::parse(parsed.headers)?;
+        let fields = Fields::parse(parsed.headers, &mut context.extra_headers)?;
         let host = fields
             .host
             .or(self.is_http10.then_some(b""))
@@ -175,6 +175,7 @@ impl Session {
             authority: authority.map_or(host, str::as_bytes),
             range: fields.range,
             cmcd_headers: &fields.cmcd_headers,
+            extra_headers: &context.extra_headers,
             accepts_gzip: fields.accepts_gzip,
             accepts_brotli: fields.accepts_brotli,
             is_gstreamer: fields.is_gstreamer,
@@ -195,7 +196,8 @@ impl Session {
         };
         let needs_framing = exchange.has_unsent_head_without_length() && !self.is_head_request;
         if needs_framing && self.is_http10 && exchange.phase() == Phase::Reset {
-            *exchange = context.reject_request(Rejection::InterruptedResponse, false);
+            exchange
+                .replace_response(context.reject_request(Rejection::InterruptedResponse, false));
         }
         // HTTP/1.0 has no chunked coding, and a body that ends with the connection would look
         // complete when truncated. So the response waits until its length is known.
@@ -248,7 +250,11 @@ struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    fn parse(headers: &[httparse::Header<'a>]) -> Result<Self, Rejection> {
+    fn parse(
+        headers: &[httparse::Header<'a>],
+        extra_headers: &mut Vec<u8>,
+    ) -> Result<Self, Rejection> {
+        extra_headers.clear();
         let mut fields = Self::default();
         for &httparse::Header { name, value } in headers {
             if name.eq_ignore_ascii_case("host") {
@@ -276,6 +282,8 @@ impl<'a> Fields<'a> {
                     fields.requests_close |= option.eq_ignore_ascii_case(b"close");
                     fields.requests_keep_alive |= option.eq_ignore_ascii_case(b"keep-alive");
                 }
+            } else if let Some(header) = ExtraHeader::from_name(name.as_bytes()) {
+                header.append_to(extra_headers, value);
             }
         }
         Ok(fields)

@@ -9,6 +9,7 @@ mod acceptor;
 mod batch;
 mod connection;
 mod exchange;
+mod extra_headers;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod handler;
@@ -16,6 +17,7 @@ mod http1;
 mod http2;
 mod limits;
 mod prefetch;
+mod proxy_protocol;
 mod rejection;
 mod request;
 mod response;
@@ -30,6 +32,7 @@ mod tls;
 mod worker;
 mod writer;
 
+pub use extra_headers::{ExtraHeader, ExtraHeaders};
 pub use handler::{
     Applicant, ConnectionInfo, Handler, Load, Responder, Round, STARTUP_DURATION, SendState,
     Seniority,
@@ -38,6 +41,6 @@ pub use http::{HeaderName, HeaderValue, StatusCode, header};
 pub use limits::Limits;
 pub use rejection::Rejection;
 pub use request::{Method, Request, RequestId};
-pub use response::{Chunk, ResponseHead};
+pub use response::{Chunk, HeadRewrite, ResponseHead};
 pub use server::{Mailbox, Server, ServerConfig, Statistics};
 pub use tls::{SharedTicketer, TicketSecret, TlsConfig};

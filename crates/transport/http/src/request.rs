@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::Rejection;
+use crate::{ExtraHeaders, Rejection};
 
 /// Identifies a request within its worker thread. A value is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +45,7 @@ pub struct Request<'a> {
     /// The values of the `CMCD-*` headers (CTA-5004), joined by commas. Empty if there are none, or
     /// if they are not printable ASCII.
     pub cmcd_headers: &'a str,
+    pub extra_headers: ExtraHeaders<'a>,
 }
 
 impl Method {
@@ -68,6 +69,7 @@ pub struct RawRequest<'a> {
     pub authority: &'a [u8],
     pub range: Option<&'a [u8]>,
     pub cmcd_headers: &'a [u8],
+    pub extra_headers: &'a [u8],
     pub accepts_gzip: bool,
     pub accepts_brotli: bool,
     pub is_gstreamer: bool,
@@ -79,6 +81,7 @@ pub struct RawRequest<'a> {
 pub struct RequestQueue {
     requests: Vec<QueuedRequest>,
     text: String,
+    extra_headers: Vec<u8>,
 }
 
 /// The ranges refer to [`RequestQueue::text`].
@@ -89,6 +92,8 @@ struct QueuedRequest {
     authority: Range<usize>,
     range: Option<Range<usize>>,
     cmcd_headers: Range<usize>,
+    /// Refers to [`RequestQueue::extra_headers`].
+    extra_headers: Range<usize>,
     accepts_gzip: bool,
     accepts_brotli: bool,
     is_gstreamer: bool,
@@ -104,6 +109,7 @@ impl RequestQueue {
             authority,
             range,
             cmcd_headers,
+            extra_headers,
             accepts_gzip,
             accepts_brotli,
             is_gstreamer,
@@ -112,6 +118,7 @@ impl RequestQueue {
             return Err(Rejection::MalformedRequest);
         }
         let is_printable = |byte| matches!(byte, b' '..=b'~' | b'\t');
+        let extra_start = self.extra_headers.len();
         let request = QueuedRequest {
             stream,
             method,
@@ -123,10 +130,14 @@ impl RequestQueue {
             cmcd_headers: self
                 .push_text(cmcd_headers, is_printable)
                 .unwrap_or_default(),
+            extra_headers: extra_start..extra_start + extra_headers.len(),
             accepts_gzip,
             accepts_brotli,
             is_gstreamer,
         };
+        if !extra_headers.is_empty() {
+            self.extra_headers.extend_from_slice(extra_headers);
+        }
         self.requests.push(request);
         Ok(())
     }
@@ -150,6 +161,7 @@ impl RequestQueue {
                 accepts_brotli: request.accepts_brotli,
                 is_gstreamer: request.is_gstreamer,
                 cmcd_headers: &self.text[request.cmcd_headers.clone()],
+                extra_headers: ExtraHeaders(&self.extra_headers[request.extra_headers.clone()]),
             }
         })
     }
@@ -161,6 +173,7 @@ impl RequestQueue {
     pub fn clear(&mut self) {
         self.requests.clear();
         self.text.clear();
+        self.extra_headers.clear();
     }
 
     fn push_text(

@@ -1,8 +1,8 @@
 //! Response heads and bodies that many responses of one thread share.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::{Deref, Range};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, StatusCode};
@@ -16,6 +16,14 @@ pub struct ResponseHead {
     fields: Rc<Fields>,
     content_length: Option<u64>,
 }
+
+/// Changes the headers of responses, given their status. It runs once for each [`ResponseHead`] and
+/// its clones, so build one per thread and kind of change.
+#[derive(Clone)]
+pub struct HeadRewrite(Rc<Box<RewriteFunction>>);
+
+type RewriteFunction = dyn Fn(StatusCode, &mut Vec<(HeaderName, HeaderValue)>);
+type RewrittenFields = (Weak<Box<RewriteFunction>>, Rc<Fields>);
 
 /// A piece of a body. Cloning and slicing are free of allocation and of atomic operations, so
 /// build one per thread and object, not one per request.
@@ -48,6 +56,35 @@ struct Fields {
     ids: Vec<Option<FieldId>>,
     /// The status line and header lines.
     http1: Vec<u8>,
+    /// The result of each [`HeadRewrite`] that has been applied.
+    rewritten: RefCell<Vec<RewrittenFields>>,
+}
+
+impl HeadRewrite {
+    pub fn new(
+        function: impl Fn(StatusCode, &mut Vec<(HeaderName, HeaderValue)>) + 'static,
+    ) -> Self {
+        // The box makes the pointer in each exchange a thin one.
+        Self(Rc::new(Box::new(function)))
+    }
+
+    /// Returns `head` with the changed headers.
+    pub fn apply(&self, head: &ResponseHead) -> ResponseHead {
+        let mut rewritten = head.fields.rewritten.borrow_mut();
+        let is_own = |(rewrite, _): &RewrittenFields| rewrite.as_ptr() == Rc::as_ptr(&self.0);
+        let index = rewritten.iter().position(is_own).unwrap_or_else(|| {
+            let mut headers = head.headers().to_vec();
+            (self.0)(head.status(), &mut headers);
+            let fields = ResponseHead::new(head.status(), headers, None).fields;
+            rewritten.retain(|(rewrite, _)| rewrite.strong_count() > 0);
+            rewritten.push((Rc::downgrade(&self.0), fields));
+            rewritten.len() - 1
+        });
+        ResponseHead {
+            fields: rewritten[index].1.clone(),
+            content_length: head.content_length,
+        }
+    }
 }
 
 impl ResponseHead {
@@ -76,6 +113,7 @@ impl ResponseHead {
             headers,
             ids,
             http1,
+            rewritten: RefCell::default(),
         });
         Self {
             fields,

@@ -30,6 +30,8 @@ pub struct SessionContext {
     pub rejection_counts: [u64; Rejection::ALL.len()],
     pub date: Date,
     pub field_buffers: http2::FieldBuffers,
+    /// Those of the HTTP/1.1 request that is being parsed.
+    pub extra_headers: Vec<u8>,
 }
 
 /// The value of the `Date` header.

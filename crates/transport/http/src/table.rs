@@ -14,8 +14,8 @@ use crate::server::WorkerStatus;
 use crate::session::Session;
 use crate::socket_progress::SocketProgress;
 use crate::{
-    Applicant, Chunk, ConnectionInfo, Load, RequestId, Responder, ResponseHead, Round, SendState,
-    Seniority,
+    Applicant, Chunk, ConnectionInfo, HeadRewrite, Load, RequestId, Responder, ResponseHead, Round,
+    SendState, Seniority,
 };
 
 pub struct ConnectionTable {
@@ -126,6 +126,15 @@ impl Responder for ConnectionTable {
     fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool {
         self.modify_exchange(id)
             .is_some_and(|exchange| exchange.start(head))
+    }
+
+    fn rewrite_head(&mut self, id: RequestId, rewrite: &HeadRewrite) {
+        let slot = (self.slots.get_mut(to_slot_index(id))).filter(|slot| slot.id == id.connection);
+        if let Some(exchange) =
+            slot.and_then(|slot| slot.connection.session.get_exchange_mut(id.stream))
+        {
+            exchange.rewrite = Some(rewrite.clone());
+        }
     }
 
     fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState {

@@ -147,9 +147,9 @@ impl<H: Handler> Worker<H> {
 
     fn add_connection(&mut self, socket: TcpStream, info: ConnectionInfo) {
         self.statistics.accepted_connections += 1;
-        let index = self
-            .table
-            .insert(Connection::new(socket, info.is_tls), info);
+        let mut connection = Connection::new(socket, info.is_tls);
+        connection.awaits_proxy_header = self.handler.expects_proxy_header(info.peer_address);
+        let index = self.table.insert(connection, info);
         if self.handler.expects_connection(info.peer_address) {
             self.table.scheduler.expect_client(index);
         }
@@ -337,7 +337,8 @@ impl<H: Handler> Worker<H> {
         let needs_refusal = self.table.scheduler.needs_refusal(turn.index);
         connection.session.visit_exchanges(|exchange| {
             if needs_refusal && exchange.is_unsent_document() {
-                *exchange = self.buffers.context.reject_request(Rejection::Shed, false);
+                exchange
+                    .replace_response(self.buffers.context.reject_request(Rejection::Shed, false));
                 report.has_refused = true;
             }
             exchange.start_turn(kind);
@@ -394,6 +395,9 @@ impl<H: Handler> Worker<H> {
             let state = self.handler_states[index].get_or_insert_with(|| {
                 let slot = &mut self.table.slots[index];
                 slot.info.is_http1 = matches!(slot.connection.session, Session::Http1(_));
+                if let Some(address) = slot.connection.proxied_address.take() {
+                    slot.info.peer_address = *address;
+                }
                 if slot.info.is_http1 {
                     self.table.scheduler.expect_siblings(index);
                 }

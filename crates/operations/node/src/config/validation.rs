@@ -41,8 +41,8 @@ impl Config {
         );
         for (index, token) in self.tokens.iter().enumerate() {
             ensure!(
-                token.scope == TokenScope::Ingest || token.streams.is_none(),
-                "tokens[{index}].streams: only an ingest token can be limited to streams"
+                token.scope != TokenScope::Admin || token.streams.is_none(),
+                "tokens[{index}].streams: only an ingest token or a cache token can be limited to streams"
             );
         }
         self.origin.validate()?;

@@ -1,14 +1,17 @@
 //! The `[edge]` table.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     num::{NonZeroU32, NonZeroUsize},
     path::PathBuf,
 };
 
 use anyhow::ensure;
 use http::Uri;
+use reqwest::Url;
 use serde::{Deserialize, Serialize};
+
+use super::Networks;
 
 /// Settings that apply to every edge.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +32,14 @@ pub struct EdgeSettings {
     pub access_log_rate: u32,
     /// The streams that need a playback token: names, or prefixes that end in `*`.
     pub protected_streams: Vec<String>,
+    /// The playback tokens that are refused before their expiry, without their signatures.
+    pub revoked_tokens: BTreeSet<String>,
+    /// The proxies whose `X-Forwarded-For` states the viewer's address.
+    pub trusted_proxies: Networks,
+    /// The load balancers whose connections begin with a header of the PROXY protocol.
+    pub proxy_protocol_peers: Networks,
+    /// The origins, such as `https://www.example.com`, whose pages may send credentials.
+    pub credential_origins: Vec<String>,
     /// The public origin of a provider, such as `https://a.example.com`, by provider name. Steering
     /// sends that provider's viewers there instead of to single edges.
     pub provider_urls: BTreeMap<String, String>,
@@ -46,6 +57,10 @@ impl Default for EdgeSettings {
             drain_timeout_s: 5,
             access_log_rate: 1,
             protected_streams: Vec::new(),
+            revoked_tokens: BTreeSet::new(),
+            trusted_proxies: Networks::default(),
+            proxy_protocol_peers: Networks::default(),
+            credential_origins: Vec::new(),
             provider_urls: BTreeMap::new(),
             hls_js_path: None,
         }
@@ -83,6 +98,19 @@ impl EdgeSettings {
                 !pattern.is_empty()
                     && bytes.all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)),
                 "edge.protected_streams: {pattern:?} must be a stream name, or a prefix followed by *"
+            );
+        }
+        for token in &self.revoked_tokens {
+            ensure!(
+                token.split('.').count() >= 3,
+                "edge.revoked_tokens: {token:?} must be a playback token without its signature"
+            );
+        }
+        for origin in &self.credential_origins {
+            ensure!(
+                Url::parse(origin).is_ok_and(|url| url.origin().ascii_serialization() == *origin)
+                    && !origin.contains('*'),
+                "edge.credential_origins: {origin:?} must have the form https://HOST[:PORT], as a browser sends it"
             );
         }
         for (provider, url) in &self.provider_urls {

@@ -2,10 +2,12 @@
 
 mod edge;
 mod gateway;
+mod networks;
 mod origin;
 mod shield;
 
 pub use edge::*;
 pub use gateway::*;
+pub use networks::*;
 pub use origin::*;
 pub use shield::*;

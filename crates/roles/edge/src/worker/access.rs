@@ -1,60 +1,165 @@
-//! Checks playback tokens, once per connection and token.
+//! Checks playback tokens, once per connection and token, and the tokens of caches.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use arrayvec::ArrayString;
+use livetier_http::{ExtraHeader, Request, Responder};
+use livetier_manifest::TrackFile;
+use livetier_node::{Config, Permission, settings::Networks};
 use livetier_timeline::MAX_NAME_LENGTH;
 
-use crate::token::{MAX_TOKEN_LENGTH, PlaybackKeys};
+use super::{Connection, Worker};
+use crate::{
+    heads::{ACCESS_LIFETIME_S, Caching, Response},
+    refusal::Refusal,
+    route::{Resource, Route, find_parameter},
+    token::{MAX_UNRESTRICTED_TOKEN_LENGTH, PlaybackKeys},
+};
 
-/// One thread's keys and clock.
+/// Precedes the stream's name in the path at which a cache checks a viewer's token.
+pub const ACCESS_PREFIX: &str = "/access/";
+
+/// One thread's keys, revocations and clock.
 #[derive(Default)]
 pub struct Authorizer {
     keys: Arc<PlaybackKeys>,
-    /// Changes with `keys`, which invalidates every [`Grant`].
+    config: Arc<Config>,
+    /// Changes with `keys` and `config`, which invalidates every [`Grant`].
     generation: u32,
     unix_time_s: u64,
 }
 
 /// The token that a connection presented last. The strings are inline, to save two cache misses.
 pub struct Grant {
-    token: ArrayString<MAX_TOKEN_LENGTH>,
+    /// Empty if there is a `restriction`.
+    token: ArrayString<MAX_UNRESTRICTED_TOKEN_LENGTH>,
     stream_name: ArrayString<MAX_NAME_LENGTH>,
+    restriction: Option<Box<Restriction>>,
     expiry_s: u64,
     generation: u32,
 }
 
+/// A token that is valid only in some networks.
+struct Restriction {
+    token: String,
+    networks: Networks,
+}
+
+impl Worker {
+    /// Checks a request for a protected stream. A cache's token allows the files of its tracks, whose
+    /// responses are the same for all viewers.
+    pub(super) fn authorize_request(
+        &self,
+        connection: &mut Connection,
+        request: &Request,
+        route: &Route,
+        responder: &mut dyn Responder,
+    ) -> Result<(), Refusal> {
+        let stream = route.stream_name;
+        if let Resource::Track { file, .. } = route.resource
+            && let Some(cache_token) = request.extra_headers.find_value(ExtraHeader::CacheToken)
+        {
+            let cache_token = String::from_utf8_lossy(cache_token);
+            (self.environment.config)
+                .authorize_token(&cache_token, Permission::Cache { stream })
+                .map_err(|_| Refusal::InvalidCacheToken)?;
+            let caching = match file {
+                TrackFile::Media(_) => Caching::Immutable,
+                _ if find_parameter(request.query, "_HLS_msn").is_some() => Caching::Briefly,
+                _ => Caching::Never,
+            };
+            self.rewrites.apply(request, caching, responder);
+            return Ok(());
+        }
+        let token = route.find_token(request.query).unwrap_or_default();
+        self.authorizer
+            .authorize(connection, stream, token)
+            .map(drop)
+    }
+
+    /// Tells a cache for how long it may serve `stream_name` to the holder of the token in `request`.
+    pub(super) fn create_access_response(
+        &self,
+        connection: &mut Connection,
+        request: &Request,
+        stream_name: &str,
+    ) -> Result<Response, Refusal> {
+        livetier_timeline::validate_name("stream", stream_name).map_err(|_| Refusal::NotFound)?;
+        if !self.environment.config.edge.is_protected(stream_name) {
+            return Ok(Response::create_access(Caching::Access, false));
+        }
+        let token = find_parameter(request.query, "token").unwrap_or_default();
+        let grant = self.authorizer.authorize(connection, stream_name, token)?;
+        let caching = match grant.expiry_s - self.authorizer.unix_time_s > ACCESS_LIFETIME_S {
+            true => Caching::Access,
+            false => Caching::Briefly,
+        };
+        Ok(Response::create_access(
+            caching,
+            grant.restriction.is_some(),
+        ))
+    }
+}
+
 impl Authorizer {
-    pub fn update(&mut self, keys: &Arc<PlaybackKeys>, unix_time_s: u64) {
-        if !Arc::ptr_eq(keys, &self.keys) {
-            self.keys = keys.clone();
+    pub fn update(&mut self, keys: &Arc<PlaybackKeys>, config: &Arc<Config>, unix_time_s: u64) {
+        if !Arc::ptr_eq(keys, &self.keys) || !Arc::ptr_eq(config, &self.config) {
+            (self.keys, self.config) = (keys.clone(), config.clone());
             self.generation += 1;
         }
         self.unix_time_s = unix_time_s;
     }
 
-    /// Whether `token` allows playback of `stream_name` now. `grant` caches the signature check.
-    pub fn authorize(&self, grant: &mut Option<Grant>, stream_name: &str, token: &str) -> bool {
+    /// Checks that `token` lets the client of `connection` play `stream_name` now. The connection
+    /// caches the signature check.
+    fn authorize<'a>(
+        &self,
+        connection: &'a mut Connection,
+        stream_name: &str,
+        token: &str,
+    ) -> Result<&'a Grant, Refusal> {
         let is_current = |grant: &Grant| {
             grant.generation == self.generation
-                && *grant.token == *token
+                && grant.get_token() == token
                 && *grant.stream_name == *stream_name
         };
-        if !grant.as_ref().is_some_and(is_current) {
-            *grant = self
-                .keys
-                .verify_token(stream_name, token)
-                .and_then(|expiry_s| {
-                    Some(Grant {
-                        token: token.try_into().ok()?,
-                        stream_name: stream_name.try_into().ok()?,
-                        expiry_s,
-                        generation: self.generation,
-                    })
-                });
+        if !connection.grant.as_ref().is_some_and(is_current) {
+            connection.grant = self.create_grant(stream_name, token);
         }
-        grant
-            .as_ref()
-            .is_some_and(|grant| self.unix_time_s < grant.expiry_s)
+        (connection.grant.as_ref())
+            .filter(|grant| self.unix_time_s < grant.expiry_s && grant.allows(connection.client))
+            .ok_or(Refusal::InvalidToken)
+    }
+
+    fn create_grant(&self, stream_name: &str, token: &str) -> Option<Grant> {
+        let claims = self.keys.verify_token(stream_name, token)?;
+        if self.config.edge.revoked_tokens.contains(claims.text) {
+            return None;
+        }
+        let restriction = claims.networks.map(|networks| {
+            let token = token.to_owned();
+            Box::new(Restriction { token, networks })
+        });
+        Some(Grant {
+            token: match restriction {
+                Some(_) => ArrayString::new(),
+                None => token.try_into().ok()?,
+            },
+            stream_name: stream_name.try_into().ok()?,
+            restriction,
+            expiry_s: claims.expiry_s,
+            generation: self.generation,
+        })
+    }
+}
+
+impl Grant {
+    fn get_token(&self) -> &str {
+        (self.restriction.as_ref()).map_or(&self.token, |restriction| &restriction.token)
+    }
+
+    fn allows(&self, client: IpAddr) -> bool {
+        (self.restriction.as_ref())
+            .is_none_or(|restriction| restriction.networks.contains_address(client))
     }
 }

@@ -94,6 +94,7 @@ impl Worker {
                 accepts_brotli: deferred.accepts_brotli,
                 is_gstreamer: deferred.is_gstreamer,
                 cmcd_headers: "",
+                extra_headers: Default::default(),
             };
             Route::parse(request.path).is_some_and(|route| {
                 self.dispatch_request(&request, &route, deferred.context, now, responder)

@@ -6,9 +6,11 @@ mod assembly;
 mod completions;
 mod dispatch;
 mod documents;
+mod forwarding;
 mod inbox;
 mod media;
 mod refusals;
+mod rewrites;
 mod tracks;
 mod view;
 
@@ -30,17 +32,18 @@ use tokio::sync::mpsc;
 
 pub use self::inbox::{Inbox, InboxSender, Message};
 use self::{
-    access::{Authorizer, Grant},
+    access::{ACCESS_PREFIX, Authorizer, Grant},
     dispatch::{DeferredRequest, RequestContext},
     media::MediaStore,
     refusals::Refusals,
+    rewrites::Rewrites,
     tracks::TrackService,
     view::View,
 };
 use crate::{
     access_log::{self, Sampler},
     audience::{ActiveConnections, Activity, Audience},
-    heads::Response,
+    heads::{Caching, Response},
     lister::Publication,
     metrics::Metrics,
     player::PlayerFiles,
@@ -113,6 +116,7 @@ pub struct Worker {
     authorizer: Authorizer,
     sampler: Sampler,
     refusals: Refusals,
+    rewrites: Rewrites,
     preflight: Response,
     timer_fired_at: Instant,
     is_busy: bool,
@@ -120,7 +124,10 @@ pub struct Worker {
 }
 
 pub struct Connection {
+    /// The viewer of the latest request.
     client: IpAddr,
+    /// The peer, if it is one of `edge.trusted_proxies`.
+    proxy: Option<IpAddr>,
     is_tls: bool,
     has_reloaded: bool,
     is_http1: bool,
@@ -140,6 +147,7 @@ impl Worker {
         let environment = shared.environment.lock().clone();
         Self {
             index,
+            rewrites: Rewrites::new(&environment.config.edge.credential_origins),
             environment,
             view: View::default(),
             tracks: TrackService::new(shared.relay.clone(), media, refusals.clone(), now),
@@ -171,6 +179,9 @@ impl Worker {
                     Response::from_message(status, message)
                 }
                 documents::TIME_PATH => documents::create_time_response(),
+                path if let Some(stream_name) = path.strip_prefix(ACCESS_PREFIX) => {
+                    self.create_access_response(connection, request, stream_name)?
+                }
                 path => self
                     .shared
                     .player
@@ -189,13 +200,7 @@ impl Worker {
             now,
         );
         if settings.is_protected(route.stream_name) {
-            let token = route.find_token(request.query).unwrap_or_default();
-            if !self
-                .authorizer
-                .authorize(&mut connection.grant, route.stream_name, token)
-            {
-                return Err(Refusal::InvalidToken);
-            }
+            self.authorize_request(connection, request, &route, responder)?;
         }
         self.report.playback_request_total += 1;
         self.report.steering_request_total += u64::from(matches!(
@@ -264,12 +269,14 @@ impl Worker {
     fn update_environment(&mut self) {
         let environment = self.shared.environment.lock().clone();
         if !Arc::ptr_eq(&environment.config, &self.environment.config) {
+            self.rewrites = Rewrites::new(&environment.config.edge.credential_origins);
             for stream in self.view.streams.values_mut() {
                 stream.is_protected = environment.config.edge.is_protected(&stream.listing.name);
             }
         }
         self.authorizer.update(
             &environment.keys,
+            &environment.config,
             jiff::Timestamp::now().as_second().unsigned_abs(),
         );
         self.environment = environment;
@@ -284,9 +291,18 @@ impl Handler for Worker {
         self.shared.sessions.has_client(peer_address.ip())
     }
 
+    fn expects_proxy_header(&self, peer_address: SocketAddr) -> bool {
+        (self.environment.config.edge.proxy_protocol_peers).contains_address(peer_address.ip())
+    }
+
     fn open_connection(&mut self, info: &ConnectionInfo) -> Connection {
+        let (client, settings) = (info.peer_address.ip(), &self.environment.config.edge);
         Connection {
-            client: info.peer_address.ip(),
+            client,
+            proxy: settings
+                .trusted_proxies
+                .contains_address(client)
+                .then_some(client),
             is_tls: info.is_tls,
             has_reloaded: false,
             is_http1: info.is_http1,
@@ -315,6 +331,13 @@ impl Handler for Worker {
         request: &Request<'_>,
         responder: &mut dyn Responder,
     ) {
+        if let Some(proxy) = connection.proxy {
+            connection.client =
+                forwarding::find_client(&self.environment.config.edge, proxy, request);
+        }
+        if self.rewrites.has_origins() {
+            self.rewrites.apply(request, Caching::Never, responder);
+        }
         let result = match request.method {
             Method::Get | Method::Head => self.handle_get(connection, request, responder),
             Method::Options => {

@@ -8,7 +8,7 @@ use livetier_cluster::{
     testing::{TEST_TIMEOUT, TestCluster, wait_until},
 };
 use livetier_edge::{Edge, PlaybackKeys};
-use livetier_node::NodeContext;
+use livetier_node::{Config, NodeContext};
 use livetier_relay::{
     Relay, RelayRole,
     testing::{ScriptedUpstream, build_definition, build_relay_options},
@@ -37,10 +37,19 @@ pub struct TestEdge {
 impl TestEdge {
     /// Starts a cold edge after `part_count` parts of `v0`, in segments of 6, and waits until it is ready.
     pub async fn start(version: Version, part_count: u64) -> Self {
+        Self::start_with_config(version, part_count, |_| ()).await
+    }
+
+    pub async fn start_with_config(
+        version: Version,
+        part_count: u64,
+        edit: impl FnOnce(&mut Config),
+    ) -> Self {
         let cluster = TestCluster::create("", Topology::new(1, 2), |config| {
             config.edge.threads = 2.try_into().ok();
             config.edge.drain_timeout_s = 1;
             config.edge.protected_streams = vec![format!("{PROTECTED_STREAM}*")];
+            edit(config);
         });
         let mut keys = PlaybackKeys::default();
         keys.add_key().unwrap();

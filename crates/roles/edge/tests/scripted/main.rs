@@ -26,6 +26,7 @@ mod media;
 mod metrics;
 mod playback;
 mod playlists;
+mod proxies;
 mod proxy_prefix;
 mod refusals;
 mod returning_viewers;

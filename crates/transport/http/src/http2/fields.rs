@@ -1,9 +1,9 @@
 //! Validates a request's fields (RFC 9113, sections 8.2 and 8.3) and keeps the few that matter.
 
 use super::hpack::{CompressionError, Decoder};
-use crate::Method;
 use crate::request::{RawRequest, accepts_coding, all_bytes, append_to_list, is_gstreamer};
 use crate::session::MAX_HEAD_BYTES;
+use crate::{ExtraHeader, Method};
 
 /// Buffers that all HTTP/2 sessions of a thread share.
 #[derive(Default)]
@@ -36,6 +36,9 @@ pub enum Name {
     ContentLength,
     Te,
     Cmcd,
+    Origin,
+    ForwardedFor,
+    CacheToken,
     /// A valid name whose value the server does not use.
     Ignored,
     /// A name that makes a request malformed.
@@ -60,6 +63,7 @@ struct RequestFields {
     authority: Vec<u8>,
     range: Vec<u8>,
     cmcd_headers: Vec<u8>,
+    extra_headers: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -88,6 +92,7 @@ impl FieldBuffers {
         self.fields.summary = Summary::default();
         self.fields.authority.clear();
         self.fields.cmcd_headers.clear();
+        self.fields.extra_headers.clear();
         decoder.decode_block(block, &mut self.string_buffer, |field| {
             self.fields.add_field(field)
         })?;
@@ -118,6 +123,7 @@ impl FieldBuffers {
             authority,
             range,
             cmcd_headers,
+            extra_headers,
         } = &self.fields;
         RawRequest {
             stream,
@@ -126,6 +132,7 @@ impl FieldBuffers {
             authority,
             range: (summary.seen_names & Name::Range.to_bit() != 0).then_some(range),
             cmcd_headers,
+            extra_headers,
             accepts_gzip: summary.accepts_gzip,
             accepts_brotli: summary.accepts_brotli,
             is_gstreamer: summary.is_gstreamer,
@@ -160,6 +167,11 @@ impl RequestFields {
                 value.clone_into(&mut self.authority)
             }
             Name::Cmcd => append_to_list(&mut self.cmcd_headers, value),
+            Name::Origin => ExtraHeader::Origin.append_to(&mut self.extra_headers, value),
+            Name::ForwardedFor => {
+                ExtraHeader::ForwardedFor.append_to(&mut self.extra_headers, value)
+            }
+            Name::CacheToken => ExtraHeader::CacheToken.append_to(&mut self.extra_headers, value),
             Name::Range => value.clone_into(&mut self.range),
             Name::AcceptEncoding => {
                 summary.accepts_gzip |= accepts_coding(value, b"gzip");
@@ -200,7 +212,12 @@ impl Name {
                 byte.is_ascii_graphic() && !byte.is_ascii_uppercase() && byte != b':'
             }) =>
             {
-                Self::Ignored
+                match ExtraHeader::from_name(name) {
+                    Some(ExtraHeader::Origin) => Self::Origin,
+                    Some(ExtraHeader::ForwardedFor) => Self::ForwardedFor,
+                    Some(ExtraHeader::CacheToken) => Self::CacheToken,
+                    None => Self::Ignored,
+                }
             }
             _ => Self::Forbidden,
         }
