@@ -50,6 +50,8 @@ test("all players display subtitles across a move between providers and an encod
   await stopProcess(encoder, "SIGKILL");
   await new Promise((resolve) => setTimeout(resolve, 2000));
   startEncoder(processes, cluster, STREAM, "192x108:80");
-  await Promise.all(players.map((player) => player.waitUntil((state) => state.videoHeight === 108)));
+  await Promise.all(
+    players.map((player) => player.waitUntil((state) => state.videoHeight === 108)),
+  );
   await displayCue("Goal");
 });

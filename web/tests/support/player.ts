@@ -36,6 +36,10 @@ export class Player {
     return this.page.evaluate((argument) => probe.selectRendition(argument), index);
   }
 
+  selectSubtitles() {
+    return this.page.evaluate(() => probe.selectSubtitles());
+  }
+
   seekBy(seconds: number) {
     return this.page.evaluate((offset) => probe.seekBy(offset), seconds);
   }

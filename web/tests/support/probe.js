@@ -21,6 +21,8 @@ export class PlaybackProbe {
   };
   /** @type {(index: number) => void} Leaves the buffer intact, as adaptive switching does. */
   selectRendition = () => {};
+  /** Displays the first subtitle track. */
+  selectSubtitles = () => {};
   #position = 0;
   #advancedAt = 0;
 
@@ -61,6 +63,9 @@ export class PlaybackProbe {
       ...this.#state,
       ongoingStallMs: this.#getStallMs(),
       hasEnded: this.#video.ended,
+      cues: Array.from(this.#video.textTracks)
+        .flatMap((track) => Array.from(track.activeCues ?? []))
+        .map((cue) => String(Reflect.get(cue, "text"))),
       durationSeconds: this.#video.duration,
       videoHeight: this.#video.videoHeight,
       videoFrames: this.#video.getVideoPlaybackQuality().totalVideoFrames,
@@ -86,6 +91,9 @@ export class PlaybackProbe {
     this.#getLatency = () => computeAge(hls.playingDate);
     this.selectRendition = (index) => {
       hls.loadLevel = index;
+    };
+    this.selectSubtitles = () => {
+      hls.subtitleTrack = 0;
     };
     hls.loadSource(url);
     hls.attachMedia(this.#video);
@@ -113,6 +121,7 @@ export class PlaybackProbe {
         tracks.sort((first, second) => first.bandwidth - second.bandwidth)[index],
       );
     };
+    this.selectSubtitles = () => player.selectTextTrack(player.getTextTracks()[0]);
     await player.attach(this.#video);
     await player
       .load(url)
@@ -133,6 +142,7 @@ export class PlaybackProbe {
       player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false } } } });
       player.setRepresentationForTypeByIndex("video", index);
     };
+    this.selectSubtitles = () => player.setTextTrack(0);
     // dash.js undoes a seek on the element, to keep its latency target.
     this.seekBy = (seconds) => player.seekToPresentationTime(this.#video.currentTime + seconds);
   }

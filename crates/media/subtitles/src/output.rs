@@ -17,7 +17,7 @@ use crate::{ClockTime, imsc, webvtt};
 pub fn render_webvtt_file(definitions: &[u8], cues: &[Cue], range_us: Range<i64>) -> Bytes {
     let mut text = format!(
         "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:0\n\n{}",
-        String::from_utf8_lossy(definitions)
+        String::from_utf8_lossy(definitions).trim_start()
     );
     let mut cues = Vec::from_iter(cues.iter().filter(|cue| cue.overlaps(&range_us)));
     cues.sort_by_key(|cue| cue.start_us);

@@ -46,6 +46,7 @@ pub enum Caching {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MediaHeaders {
     pub kind: TrackKind,
+    pub is_webvtt: bool,
     pub caching: Caching,
 }
 
@@ -217,6 +218,8 @@ impl MediaHeaders {
         let content_type = match self.kind {
             TrackKind::Video => "video/mp4",
             TrackKind::Audio => "audio/mp4",
+            TrackKind::Text if self.is_webvtt => "text/vtt; charset=utf-8",
+            TrackKind::Text => "application/mp4",
         };
         let mut headers = create_headers(content_type, self.caching);
         push_range_headers(&mut headers, content_range);

@@ -11,6 +11,7 @@ mod inbox;
 mod media;
 mod refusals;
 mod rewrites;
+mod text;
 mod tracks;
 mod view;
 

@@ -31,4 +31,5 @@ mod proxy_prefix;
 mod refusals;
 mod returning_viewers;
 mod stream_end;
+mod subtitles;
 mod tokens;

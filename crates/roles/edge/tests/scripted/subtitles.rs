@@ -58,9 +58,15 @@ async fn text_is_released_with_its_video_and_never_changes(version: Version) {
     edge.publish_parts(2..7);
     for task in [part, segment] {
         let response = task.await.unwrap();
-        assert_eq!(response.headers()["content-type"], "text/vtt; charset=utf-8");
+        assert_eq!(
+            response.headers()["content-type"],
+            "text/vtt; charset=utf-8"
+        );
         let text = response.text().await.unwrap();
-        assert!(text.ends_with("MPEGTS:0\n\n00:00:00.700 --> 00:00:01.500\nGoal\n\n"), "{text}");
+        assert!(
+            text.ends_with("MPEGTS:0\n\n00:00:00.700 --> 00:00:01.500\nGoal\n\n"),
+            "{text}"
+        );
     }
     let mut chunks = Vec::new();
     for index in 0..6 {
@@ -77,5 +83,8 @@ async fn reload_of_an_idle_text_track_gets_the_current_playlist(version: Version
     let response = (edge.fetch_response("../text/live.m3u8?_HLS_msn=0&_HLS_part=2")).await;
     assert_eq!(response.headers()["cache-control"], "no-store");
     let text = response.error_for_status().unwrap().text().await.unwrap();
-    assert!(text.contains("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p2.vtt\""), "{text}");
+    assert!(
+        text.contains("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p2.vtt\""),
+        "{text}"
+    );
 }

@@ -19,6 +19,9 @@ const MAX_EARLIER_SEGMENTS: u64 = 300;
 /// Keeps sums of a direct writer's decode times in range.
 const MAX_DECODE_TIME_US: u64 = 1 << 60;
 
+/// A section cannot be empty.
+const NO_DEFINITIONS: Bytes = Bytes::from_static(b"\n");
+
 /// Extends one text track.
 pub(super) struct Follower<'a, 'b> {
     pub editor: &'b mut StreamEditor<'a>,
@@ -139,7 +142,7 @@ impl Follower<'_, '_> {
         let bytes = text.map(|text| Bytes::copy_from_slice(text.as_bytes()));
         (bytes.and_then(|bytes| self.editor.add_init(self.track, bytes).ok()))
             .or(previous)
-            .or_else(|| self.editor.add_init(self.track, Bytes::new()).ok())
+            .or_else(|| self.editor.add_init(self.track, NO_DEFINITIONS).ok())
     }
 }
 
