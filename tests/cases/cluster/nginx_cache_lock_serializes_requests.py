@@ -1,29 +1,29 @@
-"""Behind nginx with request collapsing, concurrent requests for a protected stream are answered one by one, over 5 s.
+"""Behind nginx with request collapsing, concurrent requests for a protected stream were answered one by one, over 5 s.
 
-Promise: PB-23, and docs/players.md ("A stock cache needs no rules"; "a shared cache passes every request on"). P3a needs 1 s.
-Trigger: the project's nginx.conf plus `proxy_cache_lock on`. 12 clients with one token request one URL at once.
-Expected: every response arrives within 1.5 s. Media bodies are identical, and each playlist names the requested part.
+Promise: PB-23, and docs/cdn.md. P3a needs 1 s.
+Trigger: deploy/nginx/livetier.conf, which has `proxy_cache_lock on`. 12 clients with one token request one URL at once.
+Expected: every response arrives within 1.5 s. Media bodies are identical, and each blocking reload names the requested part.
 --control: no `proxy_cache_lock`.
 """
 
 import asyncio
+import hashlib
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 from audit_support import BASE_PORT, BINARY, HOST, Cluster, Publisher, log_event, run_audit
 
 CACHE_PORT = BASE_PORT + 49
-NGINX_CONFIGURATION = """daemon off; master_process off; pid nginx.pid; events {{}}
-http {{
+CACHE_TOKEN = "cache-secret"
+SHIPPED_PATH = Path(__file__).parents[3] / "deploy/nginx/livetier.conf"
+NGINX_CONFIGURATION = """daemon off; master_process off; pid nginx.pid; events {}
+http {
     access_log off;
     client_body_temp_path temp; fastcgi_temp_path temp; proxy_temp_path temp; scgi_temp_path temp; uwsgi_temp_path temp;
-    proxy_cache_path cache keys_zone=live:10m;
-    server {{
-        listen {host}:{port};
-        location / {{ proxy_pass http://{host}:{edge_port}; proxy_http_version 1.1; proxy_cache live; proxy_cache_lock {lock}; }}
-    }}
-}}
+    include livetier.conf;
+}
 """
 
 
@@ -37,14 +37,18 @@ async def run_scenario(cluster: Cluster) -> None:
     token = run_token_command("create", "--stream", "final", "--ttl", "600")
     with open(cluster.directory / "edge-1.toml", "a") as file:
         file.write('protected_streams = ["final"]\n')
-    (cluster.directory / "nginx.conf").write_text(
-        NGINX_CONFIGURATION.format(
-            host=HOST,
-            port=CACHE_PORT,
-            edge_port=cluster.ports["edge-1"] + 1,
-            lock="off" if "--control" in sys.argv else "on",
-        )
-    )
+        file.write(f'[[tokens]]\nscope = "cache"\nsha256 = "{hashlib.sha256(CACHE_TOKEN.encode()).hexdigest()}"\n')
+    text = SHIPPED_PATH.read_text()
+    for placeholder, value in {
+        "10.0.2.1:8431": f"{HOST}:{cluster.ports['edge-1'] + 1}",
+        "listen 80": f"listen {HOST}:{CACHE_PORT}",
+        "/var/cache/nginx/livetier": "cache",
+        "CACHE_TOKEN": CACHE_TOKEN,
+        "proxy_cache_lock on": "proxy_cache_lock off" if "--control" in sys.argv else "proxy_cache_lock on",
+    }.items():
+        text = text.replace(placeholder, value)
+    (cluster.directory / "livetier.conf").write_text(text)
+    (cluster.directory / "nginx.conf").write_text(NGINX_CONFIGURATION)
     cluster.helper_processes.append(
         subprocess.Popen(["nginx", "-p", cluster.directory, "-c", "nginx.conf", "-e", "stderr"])
     )
@@ -52,9 +56,11 @@ async def run_scenario(cluster: Cluster) -> None:
     await publisher.create_stream()
     publisher.start()
     await asyncio.sleep(4)
-    for kind in ("reload", "part"):
+    for kind in ("reload", "part", "plain reload"):
         index = publisher.live_positions["v0"]
         name = f"p{index}.m4s" if kind == "part" else f"live.m3u8?_HLS_msn={index // 6}&_HLS_part={index % 6}"
+        if kind == "plain reload":
+            name, index = "live.m3u8", index - 4
         responses = await asyncio.gather(
             *[cluster.send_once(CACHE_PORT, f"/t/{token}{publisher.get_track_path('v0')}{name}") for _ in range(12)]
         )
