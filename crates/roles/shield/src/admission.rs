@@ -20,7 +20,8 @@ pub struct Admission<T> {
     /// The queue and the cost of each waiting or admitted request.
     requests: BTreeMap<PermitId, (QueueKey, u64)>,
     request_count: u64,
-    admitted_cost: u64,
+    /// Indexed by priority.
+    admitted_costs: [u64; 3],
     /// No value is zero.
     admitted_cost_by_caller: BTreeMap<Arc<str>, u64>,
 }
@@ -44,7 +45,8 @@ pub struct PermitId {
 }
 
 impl<T> Admission<T> {
-    /// Creates an empty queue, which admits requests while those in service cost less than `window`.
+    /// Creates an empty queue, which admits a request while those in service cost less than `window`.
+    /// Those of a lower priority do not count, because they may be far from their end.
     pub fn new(window: u64) -> Self {
         Self {
             window,
@@ -52,7 +54,7 @@ impl<T> Admission<T> {
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             request_count: 0,
-            admitted_cost: 0,
+            admitted_costs: [0; 3],
             admitted_cost_by_caller: BTreeMap::new(),
         }
     }
@@ -80,11 +82,11 @@ impl<T> Admission<T> {
 
     /// Changes the cost of an admitted request.
     pub fn set_cost(&mut self, id: PermitId, cost: u64) {
-        let Some(((_, caller), current_cost)) = self.requests.get_mut(&id) else {
+        let Some((key, current_cost)) = self.requests.get_mut(&id) else {
             return;
         };
-        let (caller, previous_cost) = (caller.clone(), std::mem::replace(current_cost, cost));
-        self.update_admitted_cost(caller, previous_cost, cost);
+        let (key, previous_cost) = (key.clone(), std::mem::replace(current_cost, cost));
+        self.update_admitted_cost(key, previous_cost, cost);
     }
 
     /// Changes the window. Requests in service stay admitted.
@@ -99,9 +101,6 @@ impl<T> Admission<T> {
 
     /// Admits the next request. Call it until it returns `None` after each other call.
     pub fn admit_request(&mut self) -> Option<T> {
-        if self.admitted_cost >= self.window {
-            return None;
-        }
         // The caller with the least in service goes first, so that callers share equally.
         let (priority, _, id) = self
             .queues
@@ -111,6 +110,13 @@ impl<T> Admission<T> {
                 Some((*priority, admitted_cost, *queue.keys().next()?))
             })
             .min()?;
+        if self.admitted_costs[..=priority as usize]
+            .iter()
+            .sum::<u64>()
+            >= self.window
+        {
+            return None;
+        }
         if let Some(limit) = self
             .request_limit
             .as_mut()
@@ -118,8 +124,8 @@ impl<T> Admission<T> {
         {
             *limit = limit.checked_sub(1)?;
         }
-        let ((_, caller), cost) = self.requests.get(&id)?.clone();
-        self.update_admitted_cost(caller, 0, cost);
+        let (key, cost) = self.requests.get(&id)?.clone();
+        self.update_admitted_cost(key, 0, cost);
         self.dequeue_request(id)
     }
 
@@ -127,8 +133,14 @@ impl<T> Admission<T> {
         *self.admitted_cost_by_caller.get(caller).unwrap_or(&0)
     }
 
-    fn update_admitted_cost(&mut self, caller: Arc<str>, previous_cost: u64, cost: u64) {
-        self.admitted_cost = self.admitted_cost + cost - previous_cost;
+    fn update_admitted_cost(
+        &mut self,
+        (priority, caller): QueueKey,
+        previous_cost: u64,
+        cost: u64,
+    ) {
+        let admitted_cost = &mut self.admitted_costs[priority as usize];
+        *admitted_cost = *admitted_cost + cost - previous_cost;
         match self.get_admitted_cost(&caller) + cost - previous_cost {
             0 => self.admitted_cost_by_caller.remove(&caller),
             total_cost => self.admitted_cost_by_caller.insert(caller, total_cost),

@@ -48,6 +48,9 @@ const MIN_PROGRESS_BYTES: usize = 4 << 10;
 const BACKLOG_BYTES: u64 = 3 * MAX_WINDOW_BYTES;
 /// The most by which a refusal precedes its caller's deadline, in order to pass that backlog.
 const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(400);
+/// A rewind with this many times less bitrate than the one in service precedes it, however late that
+/// one is. It costs that one little, and is usually the audio without which a video is of no use.
+const MIN_BITRATE_RATIO: u64 = 16;
 
 pub(crate) type Chunks = BoxStream<'static, Result<Bytes, FetchError>>;
 
@@ -58,6 +61,8 @@ pub(crate) struct ConnectionQueue {
     admitted_bytes: AtomicU64,
     /// The same with an exponential decay, and the time of its last update.
     recent_bytes: Mutex<(f64, Instant)>,
+    /// That of the newest rewind that has sent a slice.
+    rewind_bytes_per_s: AtomicU64,
     pause: RewindPause,
     _pause_task: AbortOnDropHandle<()>,
 }
@@ -90,8 +95,17 @@ impl ConnectionQueue {
             pause,
             gate,
             admitted_bytes: AtomicU64::new(0),
+            rewind_bytes_per_s: AtomicU64::new(0),
             recent_bytes: Mutex::new((0.0, read_clock())),
         })
+    }
+
+    /// Raises the priority of `schedule` if its bitrate is negligible: see [`MIN_BITRATE_RATIO`].
+    pub(crate) fn promote_thin_request(&self, schedule: &mut Schedule) {
+        let limit = self.rewind_bytes_per_s.load(Ordering::Relaxed) / MIN_BITRATE_RATIO;
+        if schedule.compute_byte_rate() < limit {
+            schedule.priority = Priority::Join;
+        }
     }
 
     /// Returns `false` if the connection could not start a response by `deadline`. That saves the
@@ -187,6 +201,9 @@ impl Response {
         };
         if queue.pause.is_active() {
             length = length.min(MIN_PROGRESS_BYTES);
+        }
+        if schedule.priority == Priority::Rewind {
+            (queue.rewind_bytes_per_s).store(schedule.compute_byte_rate(), Ordering::Relaxed);
         }
         queue.record_slice(length as u64 + SLICE_OVERHEAD_BYTES);
         let slice = AdmittedSlice {

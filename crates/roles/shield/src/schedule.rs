@@ -24,7 +24,7 @@ const INITIAL_MEDIA_DURATION: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(crate) struct Schedule {
     caller: Arc<str>,
-    priority: Priority,
+    pub(crate) priority: Priority,
     arrived_at: Instant,
     /// See [`FetchRequest::timeout_ms`].
     pub(crate) caller_deadline: Option<Instant>,
@@ -60,6 +60,10 @@ impl Schedule {
             length: parts.iter().map(|part| u64::from(part.length)).sum(),
             duration: Duration::from_micros(duration_us),
         }
+    }
+
+    pub(crate) fn compute_byte_rate(&self) -> u64 {
+        (self.length as f64 / self.duration.as_secs_f64()) as u64
     }
 
     /// Returns the bytes that a transfer in real time needs `elapsed` after its start.

@@ -141,7 +141,7 @@ impl Shield {
         } else {
             parts
         };
-        let schedule = Schedule::new(
+        let mut schedule = Schedule::new(
             caller,
             request,
             sizes,
@@ -153,6 +153,7 @@ impl Shield {
         let connection = (self.connections).get_or_create(caller.connection_id, || {
             ConnectionQueue::new(caller.rewind_pause.clone())
         });
+        connection.promote_thin_request(&mut schedule);
         // This comes first, so that a refusal costs little.
         let deadline_for_miss = schedule.queue_deadline - FETCH_ALLOWANCE;
         let turn_deadline = match self.relay.find_fill(request.key) {

@@ -126,9 +126,7 @@ async fn fivefold_overload_of_the_link_from_origins_is_shed_in_time_and_keeps_go
     }
 }
 
-/// A known issue: rewinds that are behind real time keep the window for that link full.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a join was refused")]
 async fn overload_of_the_link_from_origins_refuses_no_join() {
     for round_trip_ms in [4, 160] {
         let overload = assert_orderly_overload(create_capped_path(round_trip_ms), create_path(4));

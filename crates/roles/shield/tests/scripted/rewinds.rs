@@ -54,9 +54,7 @@ async fn lone_viewer_gets_a_large_segment_and_its_audio_on_any_link_that_carries
     assert_lone_viewer_is_served(100_000, 5.0).await;
 }
 
-/// A known issue: a segment that is behind real time precedes every new request on its connection.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the audio was refused")]
 async fn audio_passes_a_segment_whose_bitrate_exceeds_the_link() {
     for part_length in [800_000, 2_500_000] {
         assert_lone_viewer_is_served(part_length, 5.0).await;
