@@ -6,6 +6,7 @@ mod deployment;
 mod monitoring;
 mod protocol_version;
 mod provisioning;
+mod quic;
 mod rotation;
 mod security;
 mod up;

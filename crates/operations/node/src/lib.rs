@@ -37,6 +37,8 @@ pub use process::{
     watch_termination_signals,
 };
 pub use server::{HttpServer, ServerLimits, build_error_response};
-pub use tcp_options::{configure_node_socket, restart_congestion_control};
+pub use tcp_options::{
+    SegmentCounts, configure_node_socket, count_segments, restart_congestion_control,
+};
 pub use token_entry::{Permission, TokenEntry, TokenScope};
 pub use tokens::{InvalidToken, extract_token};

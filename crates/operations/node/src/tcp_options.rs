@@ -10,6 +10,14 @@ use crate::status::NodeStatus;
 /// The latest error of each option that the kernel has refused since it last accepted it.
 static REFUSED_OPTIONS: Mutex<BTreeMap<OptionalSetting, String>> = Mutex::new(BTreeMap::new());
 
+/// The data segments that a socket has sent so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SegmentCounts {
+    pub sent: u32,
+    /// The retransmissions that the peer has not reported as duplicates.
+    pub lost: u32,
+}
+
 /// An option that some kernels lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum OptionalSetting {
@@ -53,6 +61,14 @@ pub fn restart_congestion_control(socket: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the counters of `socket`. They stay 0 on other systems than Linux.
+pub fn count_segments(socket: &TcpStream) -> io::Result<SegmentCounts> {
+    #[cfg(target_os = "linux")]
+    return linux::count_segments(&socket.into());
+    #[cfg(not(target_os = "linux"))]
+    Ok(SegmentCounts::default())
+}
+
 /// Adds the options that the kernel has refused to `status`.
 pub(crate) fn report_refused_options(status: &mut NodeStatus) {
     for (setting, error) in REFUSED_OPTIONS.lock().iter() {
@@ -77,11 +93,11 @@ impl OptionalSetting {
 
 #[cfg(target_os = "linux")]
 mod linux {
-    use std::{io, os::fd::AsRawFd};
+    use std::{io, mem::offset_of, os::fd::AsRawFd};
 
     use socket2::SockRef;
 
-    use super::OptionalSetting;
+    use super::{OptionalSetting, SegmentCounts};
 
     /// The kernel adds the round trip, and limits the socket's delayed acknowledgements to this.
     const MIN_RETRANSMISSION_TIMEOUT_US: libc::c_int = 20_000;
@@ -101,24 +117,42 @@ mod linux {
         ])
     }
 
-    #[allow(unsafe_code)]
     pub(super) fn is_in_bbr_startup(socket: &SockRef) -> io::Result<bool> {
         // `struct tcp_bbr_info`, whose gains are in units of 1/256, and 0 until the first acknowledgement.
-        let mut info = [0u32; 5];
-        let mut length = size_of_val(&info) as libc::socklen_t;
-        // SAFETY: the kernel writes at most `length` bytes to `info`, for which any bytes are valid.
+        let [_, _, _, pacing_gain, _] = read_option(socket, libc::TCP_CC_INFO)?;
+        Ok(pacing_gain == 0 || pacing_gain > 2 * 256)
+    }
+
+    pub(super) fn count_segments(socket: &SockRef) -> io::Result<SegmentCounts> {
+        let info: [u32; size_of::<libc::tcp_info>() / 4] = read_option(socket, libc::TCP_INFO)?;
+        let retransmitted = info[offset_of!(libc::tcp_info, tcpi_total_retrans) / 4];
+        Ok(SegmentCounts {
+            sent: info[offset_of!(libc::tcp_info, tcpi_data_segs_out) / 4],
+            lost: retransmitted
+                .saturating_sub(info[offset_of!(libc::tcp_info, tcpi_dsack_dups) / 4]),
+        })
+    }
+
+    /// Returns the words of the TCP option `name`. Those that an older kernel lacks are 0.
+    #[allow(unsafe_code)]
+    fn read_option<const COUNT: usize>(
+        socket: &SockRef,
+        name: libc::c_int,
+    ) -> io::Result<[u32; COUNT]> {
+        let mut words = [0u32; COUNT];
+        let mut length = size_of_val(&words) as libc::socklen_t;
+        // SAFETY: the kernel writes at most `length` bytes to `words`, for which any bytes are valid.
         let result = unsafe {
             libc::getsockopt(
                 socket.as_raw_fd(),
                 libc::IPPROTO_TCP,
-                libc::TCP_CC_INFO,
-                info.as_mut_ptr().cast(),
+                name,
+                words.as_mut_ptr().cast(),
                 &raw mut length,
             )
         };
-        let [_, _, _, pacing_gain, _] = info;
         (result == 0)
-            .then_some(pacing_gain == 0 || pacing_gain > 2 * 256)
+            .then_some(words)
             .ok_or_else(io::Error::last_os_error)
     }
 

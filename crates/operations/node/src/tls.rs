@@ -104,11 +104,30 @@ impl NodeTls {
     ) -> io::Result<(server::TlsStream<TcpStream>, Identity)> {
         configure_node_socket(&stream)?;
         let acceptor = TlsAcceptor::from(self.credentials.borrow().server.clone());
-        let stream = tokio::select! {
-            stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)) => stream??,
-            _ = self.register_handshake() => return Err(io::Error::other("too many handshakes")),
-        };
+        let stream = self.limit_handshake(acceptor.accept(stream)).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let identity = self.authorize_peer(chain, allowed_roles)?;
+        Ok((stream, identity))
+    }
+
+    /// Runs a server's `handshake` until [`HANDSHAKE_TIMEOUT`], or until newer ones evict it.
+    pub async fn limit_handshake<T>(
+        &self,
+        handshake: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        tokio::select! {
+            result = timeout(HANDSHAKE_TIMEOUT, handshake) => result?,
+            _ = self.register_handshake() => Err(io::Error::other("too many handshakes")),
+        }
+    }
+
+    /// Returns the identity in a client's verified `chain`, if it has one of `allowed_roles` and is
+    /// listed in the current configuration.
+    pub fn authorize_peer(
+        &self,
+        chain: &[CertificateDer],
+        allowed_roles: &[Role],
+    ) -> io::Result<Identity> {
         let cause = match chain.first().and_then(Identity::from_certificate) {
             None => "the client certificate has no node identity".to_owned(),
             Some(peer) if !allowed_roles.contains(&peer.role) => {
@@ -120,9 +139,20 @@ impl NodeTls {
             Some(peer) if !self.credentials.borrow().members.contains(&peer) => {
                 format!("{} {} is not in the configuration", peer.role, peer.name)
             }
-            Some(peer) => return Ok((stream, peer)),
+            Some(peer) => return Ok(peer),
         };
         Err(io::Error::new(io::ErrorKind::PermissionDenied, cause))
+    }
+
+    /// Returns the current configuration of a client of another node.
+    pub fn copy_client_config(&self) -> ClientConfig {
+        ClientConfig::clone(&self.credentials.borrow().client)
+    }
+
+    /// Returns the current configuration of a server for other nodes, which must also call
+    /// [`Self::authorize_peer`].
+    pub fn copy_server_config(&self) -> ServerConfig {
+        ServerConfig::clone(&self.credentials.borrow().server)
     }
 
     /// Waits until `peer` leaves the configuration, which revokes its open connections.

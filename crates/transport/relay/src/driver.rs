@@ -28,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Connector, Event, LoadTable, RelayState, Shared,
     engine::{Action, AttemptId, Engine, IDLE_TIMEOUT, Input, RelayRole, UpstreamId, UpstreamSpec},
-    link::{Command, Link},
+    link::{Command, Connectors, Link},
     read_clock,
 };
 
@@ -49,6 +49,8 @@ pub struct RelayOptions {
     /// In the order of preference.
     pub upstreams: Vec<UpstreamSpec>,
     pub connector: Connector,
+    /// Opens the connections for live parts to an upstream that has reported packet loss.
+    pub quic_connector: Connector,
     /// The limit for complete parts in memory. Fills in progress may add half as much again.
     pub cache_bytes: u64,
     /// Used by shields only.
@@ -80,6 +82,8 @@ pub(crate) struct Channels {
     pub(crate) is_probe_requested: AtomicBool,
     pub(crate) state: watch::Sender<RelayState>,
     pub(crate) load_table: watch::Sender<Option<LoadTable>>,
+    /// Changes whenever an upstream reports packet loss.
+    pub(crate) loss_reports: watch::Sender<()>,
     pub(crate) upstreams: Mutex<Vec<UpstreamStatus>>,
     /// The newest refusal by an upstream, such as a version mismatch, and its time.
     pub(crate) refusal: Mutex<Option<(String, Instant)>>,
@@ -90,7 +94,7 @@ pub(crate) struct Driver {
     inputs: mpsc::UnboundedReceiver<QueuedInput>,
     channels: Arc<Channels>,
     events: mpsc::Sender<Event>,
-    connector: Connector,
+    connectors: Connectors,
     disk: Option<Arc<dyn PartDisk>>,
     links: HashMap<UpstreamId, Link>,
     /// The attempts of one request share its task.
@@ -109,6 +113,7 @@ impl Channels {
             is_probe_requested: AtomicBool::new(false),
             state: watch::Sender::default(),
             load_table: watch::Sender::default(),
+            loss_reports: watch::Sender::default(),
             upstreams: Mutex::default(),
             refusal: Mutex::default(),
         });
@@ -145,7 +150,10 @@ impl Driver {
             inputs,
             channels: channels.clone(),
             events,
-            connector: options.connector,
+            connectors: Connectors {
+                tcp: options.connector,
+                quic: options.quic_connector,
+            },
             disk: options.disk,
             links: HashMap::new(),
             fetches: HashMap::new(),
@@ -208,7 +216,7 @@ impl Driver {
                         id,
                         name,
                         delay,
-                        self.connector.clone(),
+                        self.connectors.clone(),
                         self.channels.clone(),
                     ),
                 );

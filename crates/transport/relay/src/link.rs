@@ -4,6 +4,7 @@
 //! record never waits behind media and a live part never waits behind rewind traffic. The tracks of
 //! live parts are spread over further connections, which open when they are first needed.
 //! Probes reveal a silent control connection. A silent connection for media is replaced by itself.
+//! Once the upstream has reported packet loss, QUIC connections replace those for live parts.
 
 use std::{
     io,
@@ -29,7 +30,7 @@ use tokio::{
     sync::{Notify, mpsc, watch},
     time::{Instant, sleep, timeout},
 };
-use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
+use tokio_util::{io::InspectReader, sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     driver::Channels,
@@ -43,6 +44,8 @@ pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// It doubles after each timeout: abandoned handshakes would keep an overloaded upstream overloaded.
 const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_DIAL_TIMEOUT: Duration = Duration::from_secs(16);
+/// The longest pause after a failed QUIC connection. A firewall may never admit one.
+const MAX_QUIC_REDIAL_DELAY: Duration = Duration::from_secs(300);
 /// Transfers may finish for this long after the upstream has closed its probe stream.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
 
@@ -54,6 +57,12 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
 /// Opens a transport to the upstream with the given name.
 pub type Connector =
     Arc<dyn Fn(Arc<str>) -> BoxFuture<'static, io::Result<Box<dyn Transport>>> + Send + Sync>;
+
+#[derive(Clone)]
+pub(crate) struct Connectors {
+    pub(crate) tcp: Connector,
+    pub(crate) quic: Connector,
+}
 
 /// The driver's handle to the task that keeps one upstream connected.
 pub(crate) struct Link {
@@ -90,6 +99,7 @@ struct Connections {
 struct OpenConnection {
     connection: Connection,
     purpose: Purpose,
+    protocol: Protocol,
     task: AbortOnDropHandle<Result<(), WireError>>,
 }
 
@@ -102,10 +112,16 @@ enum Purpose {
     Bulk,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Protocol {
+    Tcp,
+    Quic,
+}
+
 struct LinkTask {
     id: UpstreamId,
     name: Arc<str>,
-    connector: Connector,
+    connectors: Connectors,
     channels: Arc<Channels>,
     media: watch::Sender<Option<MediaConnections>>,
     live_byte_count: Arc<AtomicU64>,
@@ -128,14 +144,14 @@ impl Link {
         id: UpstreamId,
         name: Arc<str>,
         delay: Duration,
-        connector: Connector,
+        connectors: Connectors,
         channels: Arc<Channels>,
     ) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
         let task = LinkTask {
             id,
             name,
-            connector,
+            connectors,
             channels,
             media: watch::Sender::new(None),
             live_byte_count: Arc::default(),
@@ -218,15 +234,17 @@ impl LinkTask {
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Result<Connections, WireError> {
         let control = &connections.control.connection.clone();
+        let loss_report = &CancellationToken::new();
         let mut failure = Box::pin(async {
             let live = connections.live.iter_mut().enumerate();
-            let live = live
-                .map(|(index, slot)| Box::pin(self.maintain_live_connection(index, slot, control)));
+            let live = live.map(|(index, slot)| {
+                Box::pin(self.maintain_live_connection(index, slot, control, loss_report))
+            });
             tokio::select! {
                 biased;
                 error = connections.control.wait_for_failure() => error,
                 (error, ..) = select_all(live) => error,
-                error = self.maintain_media_connection(&mut connections.bulk, control) => error,
+                error = self.maintain_media_connection(&mut connections.bulk, control, loss_report) => error,
             }
         });
         let (mut probes, answers) = control.open_probes().await?;
@@ -241,7 +259,7 @@ impl LinkTask {
             std::future::pending().boxed(),
             std::future::pending().boxed(),
         );
-        let mut is_followed = false;
+        let (mut is_followed, mut loss_reports) = (false, self.channels.loss_reports.subscribe());
         loop {
             let command = tokio::select! {
                 command = commands.recv() => command.ok_or(WireError::Closed)?,
@@ -249,6 +267,11 @@ impl LinkTask {
                 result = &mut feed => return result,
                 replacement = &mut replacement => return Ok(replacement),
                 error = &mut failure => return Err(error),
+                // It takes over at the next failure, and has sent too little to notice loss itself.
+                _ = loss_reports.changed(), if is_followed => {
+                    loss_report.cancel();
+                    continue;
+                }
             };
             match command {
                 Command::SendProbe(probe) => {
@@ -281,18 +304,26 @@ impl LinkTask {
         index: usize,
         slot: &mut Option<OpenConnection>,
         control: &Connection,
+        loss_report: &CancellationToken,
     ) -> WireError {
         let current = match slot {
             Some(current) => current,
             None => {
                 self.dial_requests[index].notified().await;
-                let dial = |_| self.dial_replacement(Purpose::Live(index), control);
+                let dial = |has_timed_out: bool| {
+                    let protocol = match loss_report.is_cancelled() && !has_timed_out {
+                        true => Protocol::Quic,
+                        false => Protocol::Tcp,
+                    };
+                    self.dial_replacement(Purpose::Live(index), protocol, control)
+                };
                 let opened = self.retry_dial(dial).await;
                 self.publish_connection(&opened);
                 slot.insert(opened)
             }
         };
-        self.maintain_media_connection(current, control).await
+        self.maintain_media_connection(current, control, loss_report)
+            .await
     }
 
     fn publish_connection(&self, opened: &OpenConnection) {
@@ -305,27 +336,68 @@ impl LinkTask {
             });
     }
 
-    /// Replaces `current` whenever it is silent, until it fails.
+    /// Replaces `current` whenever it is silent or lossy, until it fails.
     async fn maintain_media_connection(
         &self,
         current: &mut OpenConnection,
         control: &Connection,
+        loss_report: &CancellationToken,
     ) -> WireError {
         loop {
             let (purpose, progress) = (current.purpose, current.connection.watch_progress());
+            let connection = current.connection.clone();
+            let may_use_quic =
+                matches!(purpose, Purpose::Live(_)) && current.protocol == Protocol::Tcp;
             let replacement = tokio::select! {
                 biased;
                 error = current.wait_for_failure() => return error,
                 replacement = self.dial_when_silent(purpose, progress, control) => replacement,
+                replacement = self.dial_when_lossy(purpose, connection, control, loss_report), if may_use_quic => replacement,
             };
-            tracing::warn!(
-                upstream = &*self.name,
-                ?purpose,
-                "replaced a silent connection"
-            );
             self.publish_connection(&replacement);
-            *current = replacement;
+            let replaced = std::mem::replace(current, replacement);
+            let upstream = &*self.name;
+            match current.protocol {
+                Protocol::Tcp => tracing::warn!(upstream, ?purpose, "replaced a silent connection"),
+                Protocol::Quic => {
+                    tracing::info!(upstream, ?purpose, "changed to QUIC after packet loss");
+                    // It closes after its last fetch.
+                    drop(replaced.task.detach());
+                }
+            }
             self.report_media_silence();
+        }
+    }
+
+    /// Returns a QUIC connection once `connection` or another one for live parts has had a report of loss.
+    async fn dial_when_lossy(
+        &self,
+        purpose: Purpose,
+        connection: Connection,
+        control: &Connection,
+        loss_report: &CancellationToken,
+    ) -> OpenConnection {
+        let own_report = loss_report.run_until_cancelled(connection.wait_for_loss_report());
+        if own_report.await.is_some() {
+            loss_report.cancel();
+            self.channels.loss_reports.send_replace(());
+        }
+        let mut delay = REDIAL_DELAY;
+        loop {
+            let dial = self.dial_replacement(purpose, Protocol::Quic, control);
+            let result = timeout(MIN_DIAL_TIMEOUT, dial).await;
+            match result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
+                Ok(replacement) => return replacement,
+                // The loss itself can delay one handshake.
+                Err(_) if delay == REDIAL_DELAY => {}
+                Err(error) => tracing::warn!(
+                    upstream = &*self.name,
+                    %error,
+                    "the path loses packets, but QUIC fails; allow UDP to the upstream's internal port"
+                ),
+            }
+            sleep(delay).await;
+            delay = MAX_QUIC_REDIAL_DELAY.min(delay * 8);
         }
     }
 
@@ -345,7 +417,7 @@ impl LinkTask {
             tokio::select! {
                 biased;
                 _ = progress.wait_for(|progress| *progress != Progress::Silent) => {}
-                replacement = self.retry_dial(|_| self.dial_replacement(purpose, control)) => return replacement,
+                replacement = self.retry_dial(|_| self.dial_replacement(purpose, Protocol::Tcp, control)) => return replacement,
             }
             self.report_media_silence();
         }
@@ -404,10 +476,10 @@ impl LinkTask {
     /// Opens all connections at once, which saves two round trips. If `is_upstream_silent`, the control
     /// connection goes first, so that a stopped upstream accumulates few sockets.
     async fn dial_connections(&self, is_upstream_silent: bool) -> Result<Connections, WireError> {
-        let control = self.dial_connection(Purpose::Control);
+        let control = self.dial_connection(Purpose::Control, Protocol::Tcp);
         let media = try_join(
-            self.dial_connection(Purpose::Live(0)),
-            self.dial_connection(Purpose::Bulk),
+            self.dial_connection(Purpose::Live(0), Protocol::Tcp),
+            self.dial_connection(Purpose::Bulk, Protocol::Tcp),
         );
         let (control, (live, bulk)) = match is_upstream_silent {
             true => (control.await?, media.await?),
@@ -425,13 +497,14 @@ impl LinkTask {
     async fn dial_replacement(
         &self,
         purpose: Purpose,
+        protocol: Protocol,
         control: &Connection,
     ) -> Result<OpenConnection, WireError> {
         let _ = control
             .watch_progress()
             .wait_for(|progress| *progress != Progress::Silent)
             .await;
-        let replacement = self.dial_connection(purpose).await?;
+        let replacement = self.dial_connection(purpose, protocol).await?;
         let mut progress = replacement.connection.watch_progress();
         let _ = progress
             .wait_for(|progress| *progress != Progress::Unverified)
@@ -440,19 +513,28 @@ impl LinkTask {
         is_answering.then_some(replacement).ok_or(WireError::Closed)
     }
 
-    async fn dial_connection(&self, purpose: Purpose) -> Result<OpenConnection, WireError> {
+    async fn dial_connection(
+        &self,
+        purpose: Purpose,
+        protocol: Protocol,
+    ) -> Result<OpenConnection, WireError> {
         let live_byte_count = self.live_byte_count.clone();
         let count_bytes = move |bytes: &[u8]| {
             if matches!(purpose, Purpose::Live(_)) && !is_padding(bytes) {
                 live_byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             }
         };
-        let transport = InspectReader::new((self.connector)(self.name.clone()).await?, count_bytes);
+        let connect = match protocol {
+            Protocol::Tcp => &self.connectors.tcp,
+            Protocol::Quic => &self.connectors.quic,
+        };
+        let transport = InspectReader::new(connect(self.name.clone()).await?, count_bytes);
         let (connection, future) = Connection::perform_handshake(transport).await?;
         let task = AbortOnDropHandle::new(tokio::spawn(async { Ok(future.await?) }));
         Ok(OpenConnection {
             connection,
             purpose,
+            protocol,
             task,
         })
     }

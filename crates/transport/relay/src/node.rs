@@ -1,13 +1,15 @@
 //! Connects a relay to its node: the configuration, mutual TLS and the admin listener.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{Router, http::StatusCode, routing::post};
 use futures::future::select_ok;
 use livetier_node::{
     Config, NodeConfig, NodeContext, Role,
     status::{CacheStatus, NodeStatus},
+    tls::Identity,
 };
+use livetier_wire::QuicTransport;
 use tokio::{
     net::{TcpStream, lookup_host},
     time::timeout,
@@ -25,7 +27,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(600);
 impl RelayOptions {
     /// Returns the options of the shield or edge of `context`, without a disk.
     pub fn from_context(context: &NodeContext, cache_bytes: u64) -> Self {
-        let (node, connector_context) = (context.node(), context.clone());
+        let (node, tcp_context, quic_context) = (context.node(), context.clone(), context.clone());
         Self {
             role: if node.role == Role::Shield {
                 RelayRole::Shield
@@ -34,8 +36,9 @@ impl RelayOptions {
             },
             region: node.region.as_str().into(),
             upstreams: list_upstreams(&context.config(), node),
-            connector: Arc::new(move |name| {
-                Box::pin(connect_to_node(connector_context.clone(), name))
+            connector: Arc::new(move |name| Box::pin(connect_with_tcp(tcp_context.clone(), name))),
+            quic_connector: Arc::new(move |name| {
+                Box::pin(connect_with_quic(quic_context.clone(), name))
             }),
             cache_bytes,
             disk: None,
@@ -121,24 +124,41 @@ fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
     specs.collect()
 }
 
-async fn connect_to_node(context: NodeContext, name: Arc<str>) -> io::Result<Box<dyn Transport>> {
+async fn connect_with_tcp(context: NodeContext, name: Arc<str>) -> io::Result<Box<dyn Transport>> {
+    let (addresses, identity) = resolve_node(&context, &name).await?;
+    let attempts = (addresses.into_iter()).map(|address| Box::pin(TcpStream::connect(address)));
+    let (socket, _) = timeout(CONNECT_TIMEOUT, select_ok(attempts)).await??;
+    Ok(Box::new(
+        context.tls().connect_peer(socket, &identity).await?,
+    ))
+}
+
+async fn connect_with_quic(context: NodeContext, name: Arc<str>) -> io::Result<Box<dyn Transport>> {
+    let (addresses, identity) = resolve_node(&context, &name).await?;
+    let connect = |address| {
+        Box::pin(QuicTransport::connect_peer(
+            address,
+            context.tls(),
+            &identity,
+        ))
+    };
+    let (transport, _) = select_ok(addresses.into_iter().map(connect)).await?;
+    Ok(Box::new(transport))
+}
+
+/// Returns the addresses of the internal listener of the node `name`, and its identity.
+async fn resolve_node(
+    context: &NodeContext,
+    name: &str,
+) -> io::Result<(Vec<SocketAddr>, Identity)> {
     let config = context.config();
-    let upstream = config.find_node(&name).map_err(io::Error::other)?;
+    let upstream = config.find_node(name).map_err(io::Error::other)?;
     let listener = upstream
         .internal
         .as_ref()
         .ok_or_else(|| io::Error::other(format!("{name} has no internal listener")))?;
-    let addresses = Vec::from_iter(lookup_host(listener.advertised_address()).await?);
-    let attempts = addresses
-        .into_iter()
-        .map(|address| Box::pin(TcpStream::connect(address)));
-    let (socket, _) = timeout(CONNECT_TIMEOUT, select_ok(attempts)).await??;
-    Ok(Box::new(
-        context
-            .tls()
-            .connect_peer(socket, &upstream.identity())
-            .await?,
-    ))
+    let addresses = lookup_host(listener.advertised_address()).await?;
+    Ok((addresses.collect(), upstream.identity()))
 }
 
 fn fill_status(relay: &Relay, status: &mut NodeStatus) {

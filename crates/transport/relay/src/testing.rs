@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -42,6 +42,7 @@ pub struct ScriptedUpstream {
     fetches: Mutex<Vec<FetchRequest>>,
     probe_mode: watch::Sender<ProbeMode>,
     is_history_held: watch::Sender<bool>,
+    reports_loss: AtomicBool,
     /// Cancelled while the upstream is stopped.
     running: Mutex<CancellationToken>,
 }
@@ -84,6 +85,7 @@ impl ScriptedUpstream {
             fetches: Mutex::default(),
             probe_mode: watch::Sender::new(ProbeMode::Answer),
             is_history_held: watch::Sender::new(false),
+            reports_loss: AtomicBool::new(false),
             running: Mutex::default(),
         })
     }
@@ -248,6 +250,11 @@ impl ScriptedUpstream {
         self.is_history_held.send_replace(is_held);
     }
 
+    /// Makes the responses to later fetches report packet loss.
+    pub fn report_packet_loss(&self) {
+        self.reports_loss.store(true, Ordering::Relaxed);
+    }
+
     /// Closes all connections. While not running, the upstream also refuses new ones.
     pub fn set_running(&self, is_running: bool) {
         let mut running = self.running.lock();
@@ -305,7 +312,12 @@ impl Source for ScriptedUpstream {
         let _ = is_held.wait_for(|is_held| !is_held).await;
     }
 
-    async fn fetch_part(&self, _: &Caller, request: FetchRequest) -> Result<PartBody, FetchError> {
+    async fn fetch_part(
+        &self,
+        caller: &Caller,
+        request: FetchRequest,
+    ) -> Result<PartBody, FetchError> {
+        (caller.reports_loss).store(self.reports_loss.load(Ordering::Relaxed), Ordering::Relaxed);
         let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
         // A scripted part has a response of its own.
         let is_unscripted = |&(index, _): &(u64, Part)| {
@@ -391,6 +403,7 @@ pub fn build_relay_options(role: RelayRole, upstreams: &[Arc<ScriptedUpstream>])
                 result
             })
         }),
+        quic_connector: Arc::new(|_| Box::pin(std::future::pending())),
         cache_bytes: 256 << 20,
         disk: None,
     }

@@ -40,6 +40,58 @@ async fn silent_media_connection_is_replaced_by_itself() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn live_parts_move_to_quic_after_a_report_of_loss_and_back_when_it_is_silent() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let ([upstream], _) = create_replicas(1);
+        let (mut options, tcp_switches) = build_switched_options(role, &upstream, usize::MAX);
+        let (quic_options, quic_switches) = build_switched_options(role, &upstream, 1);
+        options.quic_connector = quic_options.connector;
+        let relay = start_relay(options).await;
+        assert_parts_arrive_at_once(&upstream, &relay).await;
+        assert_eq!(quic_switches.lock().len(), 0);
+
+        upstream.report_packet_loss();
+        assert_parts_arrive_at_once(&upstream, &relay).await;
+        tcp_switches.lock()[1].cancel();
+        assert_parts_arrive_at_once(&upstream, &relay).await;
+        assert_eq!(
+            (tcp_switches.lock().len(), quic_switches.lock().len()),
+            (3, 1)
+        );
+
+        quic_switches.lock()[0].cancel();
+        for delay_s in [2, 20] {
+            let key = upstream.publish_next_part("final", "v0", "part".into());
+            sleep(Duration::from_secs(delay_s)).await;
+            assert!(relay.contains_part(key), "{key}");
+        }
+        assert_parts_arrive_at_once(&upstream, &relay).await;
+        assert_eq!(tcp_switches.lock().len(), 4);
+        assert!((2..10).contains(&quic_switches.lock().len()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_keeps_fetching_from_its_region_while_probe_answers_are_late() {
+    let (upstreams, _) = create_replicas::<2>(1);
+    let mut options = build_relay_options(RelayRole::Edge, &upstreams);
+    options.upstreams[1].is_remote = true;
+    let relay = start_relay(options).await;
+    upstreams[0].set_probe_mode(ProbeMode::Hold);
+    // The remote shield supplies only the records.
+    let mut scripts = Vec::new();
+    for _ in 0..4 {
+        sleep(Duration::from_millis(250)).await;
+        let key = upstreams[0].publish_next_part("final", "v0", "part".into());
+        scripts.push(upstreams[1].script_fetch(key));
+        upstreams[1].publish_next_part("final", "v0", "part".into());
+        sleep(Duration::from_millis(1)).await;
+        assert!(upstreams[1].count_fetches(key) > 0);
+        assert!(relay.contains_part(key), "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_silent_connection_is_replaced_before_it_is_needed() {
     for (index, max_delay_ms) in [(1, 1500), (2, 7000)] {
         let ([upstream], _) = create_replicas(1);
@@ -279,6 +331,17 @@ fn create_replicas<const COUNT: usize>(
         keys.extend((0..part_count).map(publish_part));
     }
     (upstreams, keys[0])
+}
+
+/// Publishes six parts, each of which must arrive through one fetch that was already held.
+async fn assert_parts_arrive_at_once(upstream: &ScriptedUpstream, relay: &Relay) {
+    for _ in 0..6 {
+        sleep(Duration::from_millis(333)).await;
+        let key = upstream.publish_next_part("final", "v0", "part".into());
+        sleep(Duration::from_millis(1)).await;
+        assert!(relay.contains_part(key), "{key}");
+        assert_eq!(upstream.count_fetches(key), 1, "{key}");
+    }
 }
 
 /// Returns once all upstreams are connected and probed.

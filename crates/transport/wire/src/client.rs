@@ -24,11 +24,11 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::watch,
 };
-use tokio_util::io::InspectReader;
+use tokio_util::{io::InspectReader, sync::CancellationToken};
 
 use crate::{
-    Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, OVERLOAD_HEADER, PARTS_HEADER,
-    PartHeader, Probe, ProbeAnswer, WireError,
+    Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER, OVERLOAD_HEADER,
+    PARTS_HEADER, PartHeader, Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
     padding::PaddedTransport,
@@ -47,6 +47,7 @@ pub struct Connection {
     sender: SendRequest<Bytes>,
     monitor: Arc<ProgressMonitor>,
     is_padded: Arc<AtomicBool>,
+    loss_report: CancellationToken,
 }
 
 /// The sending half of a probe stream.
@@ -96,6 +97,7 @@ impl Connection {
                 sender,
                 monitor,
                 is_padded,
+                loss_report: CancellationToken::new(),
             },
             future,
         ))
@@ -109,6 +111,11 @@ impl Connection {
     /// Subscribes to whether the connection delivers bytes.
     pub fn watch_progress(&self) -> watch::Receiver<Progress> {
         self.monitor.progress.subscribe()
+    }
+
+    /// Waits until the server has reported that this connection loses packets, and that it accepts QUIC.
+    pub async fn wait_for_loss_report(&self) {
+        self.loss_report.cancelled().await;
     }
 
     /// Follows the records after `cursor`. Without a cursor, the first message is a tail.
@@ -173,6 +180,9 @@ impl Connection {
             _ => {}
         }
         let response = check_status(response).await?;
+        if response.headers().contains_key(LOSS_HEADER) {
+            self.loss_report.cancel();
+        }
         let headers = (response.headers().get(PARTS_HEADER))
             .and_then(|value| {
                 value

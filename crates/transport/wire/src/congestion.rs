@@ -1,4 +1,4 @@
-//! Repairs a bandwidth estimate that packet loss has made far too low.
+//! Detects packet loss on a TCP connection, and repairs a bandwidth estimate that it has made far too low.
 //!
 //! On a connection that is mostly idle, BBR can take the retransmission of a small packet for the
 //! path's capacity. It then needs up to 20 s to return to the stream's bitrate. So a socket that is
@@ -7,11 +7,15 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll},
     time::Duration,
 };
 
-use livetier_node::restart_congestion_control;
+use livetier_node::{SegmentCounts, count_segments, restart_congestion_control};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -21,19 +25,48 @@ use tokio_rustls::server::TlsStream;
 
 /// Longer than a measurement takes at a round trip of 160 ms.
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(2);
+/// A path is lossy once it has lost this many of [`LOSS_WINDOW_SEGMENTS`].
+const MIN_LOST_SEGMENTS: u32 = 5;
+const LOSS_WINDOW_SEGMENTS: u32 = 1000;
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The server's end of a connection.
 pub(crate) struct RestartingTransport {
     stream: TlsStream<TcpStream>,
     started_at: Instant,
+    is_lossy: Arc<AtomicBool>,
+    /// The counters at the start of the current window.
+    window_start: SegmentCounts,
+    checked_at: Instant,
 }
 
 impl RestartingTransport {
-    pub(crate) fn new(stream: TlsStream<TcpStream>) -> Self {
+    /// Sets `is_lossy` when the path has lost packets.
+    pub(crate) fn new(stream: TlsStream<TcpStream>, is_lossy: Arc<AtomicBool>) -> Self {
         Self {
             stream,
             started_at: Instant::now(),
+            is_lossy,
+            window_start: SegmentCounts::default(),
+            checked_at: Instant::now(),
         }
+    }
+
+    fn check_loss(&mut self) -> io::Result<()> {
+        if self.checked_at.elapsed() < LOSS_CHECK_INTERVAL {
+            return Ok(());
+        }
+        self.checked_at = Instant::now();
+        let counts = count_segments(self.stream.get_ref().0)?;
+        let sent_count = counts.sent.wrapping_sub(self.window_start.sent);
+        let lost_count = counts.lost.saturating_sub(self.window_start.lost);
+        if lost_count >= MIN_LOST_SEGMENTS * (sent_count / LOSS_WINDOW_SEGMENTS).max(1) {
+            self.is_lossy.store(true, Ordering::Relaxed);
+        }
+        if sent_count >= LOSS_WINDOW_SEGMENTS {
+            self.window_start = counts;
+        }
+        Ok(())
     }
 
     fn inspect_write<T>(&mut self, result: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
@@ -69,6 +102,7 @@ impl AsyncWrite for RestartingTransport {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.check_loss()?;
         let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
         self.inspect_write(result)
     }

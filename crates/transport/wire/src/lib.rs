@@ -15,6 +15,7 @@ mod message;
 mod padding;
 mod precedence;
 mod progress;
+mod quic;
 mod server;
 mod session;
 mod source;
@@ -29,6 +30,7 @@ pub use message::{
 };
 pub use padding::is_padding;
 pub use precedence::RewindPause;
+pub use quic::QuicTransport;
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 
@@ -36,6 +38,8 @@ pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 const PARTS_HEADER: &str = "livetier-parts";
 /// Marks a 503 as [`FetchError::Overloaded`].
 const OVERLOAD_HEADER: &str = "livetier-overloaded";
+/// Marks a 200 on a TCP connection that loses packets, if the server accepts [`QuicTransport`].
+const LOSS_HEADER: &str = "livetier-packet-loss";
 
 /// The reason for which a request or a connection failed.
 #[derive(Debug, thiserror::Error)]

@@ -2,7 +2,8 @@
 
 use std::{
     future::poll_fn,
-    io::ErrorKind,
+    io::{self, ErrorKind},
+    net::SocketAddr,
     pin::pin,
     sync::{
         Arc,
@@ -13,7 +14,10 @@ use std::{
 
 use futures::FutureExt;
 use h2::{Ping, PingPong};
-use livetier_node::{Role, tls::NodeTls};
+use livetier_node::{
+    Role,
+    tls::{Identity, NodeTls},
+};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -32,6 +36,7 @@ use crate::{
     load::LoadRegistry,
     padding::PaddedTransport,
     precedence::PausedTransport,
+    quic::{self, QuicTransport},
     session::Session,
 };
 
@@ -39,8 +44,7 @@ use crate::{
 const SMALL_FRAME_BUDGET_BYTES: usize = 1 << 20;
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Keeps the queue of a slow link in this process, where a request can still be refused.
-#[cfg(target_os = "linux")]
-const UNSENT_SOCKET_BYTES: u32 = 128 << 10;
+pub(crate) const UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
@@ -71,18 +75,28 @@ impl<S: Source> Server<S> {
         })
     }
 
-    /// Serves `listener` with mutual TLS until shutdown, then gives transfers 2 s to finish.
+    /// Serves `listener`, and QUIC at the same address, with mutual TLS until shutdown. Then it gives
+    /// transfers 2 s to finish.
     pub async fn serve_listener(self: Arc<Self>, listener: TcpListener, tls: NodeTls) {
         let connections = TaskTracker::new();
+        let endpoint = (listener.local_addr()).and_then(|address| quic::bind_server(address, &tls));
+        let has_quic = endpoint.is_ok();
+        match endpoint {
+            Ok(endpoint) => {
+                let accept = self
+                    .clone()
+                    .accept_quic(endpoint, tls.clone(), connections.clone());
+                tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(accept));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot bind the UDP port of the internal listener")
+            }
+        }
         while let Some(accepted) = self.shutdown.run_until_cancelled(listener.accept()).await {
             match accepted {
                 Ok((socket, address)) => {
-                    let (server, tls) = (self.clone(), tls.clone());
-                    connections.spawn(async move {
-                        if let Err(error) = server.serve_socket(socket, &tls).await {
-                            tracing::debug!(%address, %error, "downstream connection ended");
-                        }
-                    });
+                    let serve = self.clone().serve_socket(socket, tls.clone(), has_quic);
+                    connections.spawn(serve.map(move |result| log_end(address, result)));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accept failed on the internal listener");
@@ -193,34 +207,64 @@ impl<S: Source> Server<S> {
     async fn serve_socket(
         self: Arc<Self>,
         socket: TcpStream,
-        tls: &NodeTls,
+        tls: NodeTls,
+        has_quic: bool,
     ) -> Result<(), WireError> {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_SOCKET_BYTES)?;
-        let allowed_roles: &[Role] = match S::TIER {
-            Tier::Origin => &[Role::Shield],
-            Tier::Shield => &[Role::Shield, Role::Edge],
-        };
+        let accepted = tls.accept_peer(socket, S::TIER.get_caller_roles()).await;
         let (transport, identity) =
-            tls.accept_peer(socket, allowed_roles)
-                .await
-                .inspect_err(|error| {
-                    if matches!(
-                        error.kind(),
-                        ErrorKind::PermissionDenied | ErrorKind::InvalidData
-                    ) {
-                        self.log_refusal(&error.to_string())
-                    }
-                })?;
-        let role = if identity.role == Role::Shield {
-            CallerRole::Shield
-        } else {
-            CallerRole::Edge
-        };
-        let caller = Caller::new(identity.name.as_str(), role);
+            accepted.inspect_err(|error| self.log_failed_handshake(error))?;
+        let caller = create_caller(&identity);
+        let is_lossy = has_quic.then(|| caller.reports_loss.clone());
+        let transport = RestartingTransport::new(transport, is_lossy.unwrap_or_default());
         tokio::select! {
-            result = self.serve_connection(RestartingTransport::new(transport), caller) => result,
+            result = self.serve_connection(transport, caller) => result,
             () = tls.wait_until_removed(&identity) => Ok(()),
+        }
+    }
+
+    async fn accept_quic(
+        self: Arc<Self>,
+        endpoint: quinn::Endpoint,
+        tls: NodeTls,
+        connections: TaskTracker,
+    ) {
+        while let Some(incoming) = endpoint.accept().await {
+            // As with TCP, a client must prove its address before it costs a handshake.
+            if !incoming.remote_address_validated() {
+                let _ = incoming.retry();
+                continue;
+            }
+            let address = incoming.remote_address();
+            let serve = self.clone().serve_quic(incoming, tls.clone());
+            connections.spawn(serve.map(move |result| log_end(address, result)));
+        }
+    }
+
+    async fn serve_quic(
+        self: Arc<Self>,
+        incoming: quinn::Incoming,
+        tls: NodeTls,
+    ) -> Result<(), WireError> {
+        let accepted = QuicTransport::accept_peer(incoming, &tls, S::TIER.get_caller_roles()).await;
+        let (transport, identity) =
+            accepted.inspect_err(|error| self.log_failed_handshake(error))?;
+        let connection = transport.clone_connection();
+        tokio::select! {
+            result = self.serve_connection(transport, create_caller(&identity)) => result?,
+            () = tls.wait_until_removed(&identity) => return Ok(()),
+        }
+        let _ = timeout(DRAIN_TIMEOUT, connection.closed()).await;
+        Ok(())
+    }
+
+    fn log_failed_handshake(&self, error: &io::Error) {
+        if matches!(
+            error.kind(),
+            ErrorKind::PermissionDenied | ErrorKind::InvalidData
+        ) {
+            self.log_refusal(&error.to_string())
         }
     }
 
@@ -230,6 +274,29 @@ impl<S: Source> Server<S> {
             *next_warning_at = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(cause, "refused a caller on the internal listener");
         }
+    }
+}
+
+impl Tier {
+    fn get_caller_roles(self) -> &'static [Role] {
+        match self {
+            Self::Origin => &[Role::Shield],
+            Self::Shield => &[Role::Shield, Role::Edge],
+        }
+    }
+}
+
+fn create_caller(identity: &Identity) -> Caller {
+    let role = match identity.role {
+        Role::Shield => CallerRole::Shield,
+        _ => CallerRole::Edge,
+    };
+    Caller::new(identity.name.as_str(), role)
+}
+
+fn log_end(address: SocketAddr, result: Result<(), WireError>) {
+    if let Err(error) = result {
+        tracing::debug!(%address, %error, "downstream connection ended");
     }
 }
 

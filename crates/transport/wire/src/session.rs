@@ -1,6 +1,11 @@
 //! The handlers of one caller's requests.
 
-use std::{fmt::Write, future::poll_fn, sync::Arc, time::Duration};
+use std::{
+    fmt::Write,
+    future::poll_fn,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -11,9 +16,9 @@ use livetier_timeline::Segment;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest, MAX_LOAD_REPORT_BYTES,
-    OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe, ProbeAnswer, Server, Source, Tier,
-    WireError,
+    Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
+    MAX_LOAD_REPORT_BYTES, OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe, ProbeAnswer,
+    Server, Source, Tier, WireError,
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
 };
 
@@ -244,7 +249,11 @@ impl<S: Source> Session<S> {
             length += header.length as usize;
             let _ = write!(parts, ",{header}");
         }
-        let response = begin_response(version)
+        let mut response = begin_response(version);
+        if self.caller.reports_loss.load(Ordering::Relaxed) {
+            response = response.header(LOSS_HEADER, "1");
+        }
+        let response = response
             .header(header::CONTENT_LENGTH, length - offset as usize)
             .header(PARTS_HEADER, parts)
             .body(())?;

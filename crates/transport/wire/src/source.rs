@@ -4,7 +4,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -81,6 +81,8 @@ pub struct Caller {
     pub connection_id: u64,
     /// The server shares it among the connections of one caller.
     pub rewind_pause: RewindPause,
+    /// Whether responses report packet loss, which invites the caller to use [`crate::QuicTransport`].
+    pub reports_loss: Arc<AtomicBool>,
 }
 
 impl Caller {
@@ -92,6 +94,7 @@ impl Caller {
             role,
             connection_id: CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed),
             rewind_pause: RewindPause::default(),
+            reports_loss: Arc::default(),
         }
     }
 }

@@ -1,4 +1,6 @@
-//! Counts the bytes that cross each packet link, without TCP's retransmissions.
+//! Counts the bytes that cross each packet link, without the packets that it has lost.
+//!
+//! TCP is counted at its sockets. QUIC is counted on the link, with its headers and duplicates.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,6 +15,8 @@ use crate::Recorder;
 
 /// What a connection receives after its last sample is not counted.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Those of IPv4 and UDP.
+const DATAGRAM_HEADER_BYTES: u64 = 28;
 
 /// The client's socket of one connection.
 #[derive(Debug, PartialEq)]
@@ -29,7 +33,7 @@ pub async fn record_byte_counts(
     recorder: Recorder,
     finished: CancellationToken,
 ) -> Result<()> {
-    let mut connections = BTreeMap::new();
+    let (mut connections, start_us) = (BTreeMap::new(), get_unix_time_us());
     while !finished.is_cancelled() {
         finished.run_until_cancelled(sleep(SAMPLE_INTERVAL)).await;
         let arguments = ["--tcp", "--info", "--numeric", "--oneline", "--no-header"];
@@ -50,7 +54,21 @@ pub async fn record_byte_counts(
             traffic.total_bytes = traffic.total_bytes.max(sample.received_bytes);
         }
     }
-    for traffic in connections.into_values() {
+    let arguments = ["list", "set", "ip", "links", "datagrams"];
+    let counters = spawn_blocking(move || run_program("nft", &arguments, "")).await??;
+    let datagrams = parse_datagram_counters(&counters).filter_map(|(link_index, total_bytes)| {
+        let [client, server] = ends.get(&link_index)?.clone();
+        Some(Traffic {
+            client,
+            server,
+            start_us,
+            end_us: get_unix_time_us(),
+            total_bytes,
+            is_opaque: true,
+            ..Traffic::default()
+        })
+    });
+    for traffic in connections.into_values().chain(datagrams) {
         recorder.record(Observation::Traffic(traffic));
     }
     Ok(())
@@ -68,9 +86,32 @@ fn parse_sample(line: &str) -> Option<Sample<'_>> {
     })
 }
 
+/// Returns the index of each link in a listing of nftables, with the UDP payload that its client has received.
+fn parse_datagram_counters(text: &str) -> impl Iterator<Item = (usize, u64)> {
+    text.split(['{', ',', '}']).filter_map(|element| {
+        let [port, "counter", "packets", packets, "bytes", bytes] =
+            Vec::from_iter(element.split_whitespace())[..]
+        else {
+            return None;
+        };
+        let link_index = port.parse::<u16>().ok()?.checked_sub(FIRST_PORT)?;
+        let header_bytes = packets.parse::<u64>().ok()? * DATAGRAM_HEADER_BYTES;
+        Some((link_index.into(), bytes.parse::<u64>().ok()? - header_bytes))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn datagrams_are_counted_without_their_headers() {
+        let text = "set datagrams {\n elements = { 10003 counter packets 2 bytes 156,\n 10007 counter packets 1 bytes 30 }\n}";
+        assert_eq!(
+            Vec::from_iter(parse_datagram_counters(text)),
+            [(3, 100), (7, 2)]
+        );
+    }
 
     #[test]
     fn only_the_socket_of_the_client_is_counted() {

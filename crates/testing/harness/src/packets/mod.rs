@@ -1,4 +1,4 @@
-//! Links that delay and lose single packets, so that the nodes' own TCP connections cross them.
+//! Links that delay and lose single packets, so that the nodes' own TCP and QUIC connections cross them.
 //!
 //! The client of a link dials a port that no socket has. A routing rule sends those packets into a
 //! tap device, `wirefilter` passes them to a second one after the delay, and nftables drops some and
@@ -124,7 +124,7 @@ impl PacketNetwork {
                 text,
                 "route add 127.0.0.1 dev {client_end} src {client} table {port}\n\
                  route add {client} dev {server_end} table {port}\n\
-                 rule add preference 10 iif lo ipproto tcp dport {port} lookup {port}\n\
+                 rule add preference 10 iif lo dport {port} lookup {port}\n\
                  rule add preference 10 iif lo to {client} lookup {port}"
             )?;
         }
@@ -148,7 +148,11 @@ impl PacketNetwork {
              add chain ip links losses {{ type filter hook prerouting priority -301; }}\n\
              add chain ip links ports {{ type filter hook prerouting priority -300; }}\n\
              add rule ip links ports tcp dport set iifname map {{ {destinations} }}\n\
-             add rule ip links ports tcp sport set iifname map {{ {sources} }}\n"
+             add rule ip links ports tcp sport set iifname map {{ {sources} }}\n\
+             add rule ip links ports udp dport set iifname map {{ {destinations} }}\n\
+             add rule ip links ports udp sport set iifname map {{ {sources} }}\n\
+             add set ip links datagrams {{ type inet_service; flags dynamic; }}\n\
+             add rule ip links ports iifname \"client*\" add @datagrams {{ udp sport counter }}\n"
         ))
     }
 

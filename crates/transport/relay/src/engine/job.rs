@@ -173,6 +173,21 @@ impl Job {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
+        self.add_attempt(upstream, false, upstreams, environment);
+        let companion =
+            (environment.policy).choose_companion(self, upstream, upstreams, environment.now);
+        if let Some(companion) = companion {
+            self.add_attempt(companion, true, upstreams, environment);
+        }
+    }
+
+    pub(super) fn add_attempt(
+        &mut self,
+        upstream: UpstreamId,
+        is_redundant: bool,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
         let (offset, priority) = (self.received_bytes, self.priority);
         let request = FetchRequest {
             cluster: environment.cluster.filter(|_| self.header.is_none()),
@@ -206,7 +221,7 @@ impl Job {
             range_progress,
             transfer_start: checkpoint,
             last_activity_at: environment.now,
-            is_redundant: false,
+            is_redundant,
         });
         self.check_at = None;
     }

@@ -95,13 +95,38 @@ impl Policy for EdgePolicy {
     /// A hedge resumes from the offset of the fetch that it replaces, so a mistaken one transfers
     /// nothing twice. Hedges after the first run beside fetches from failing shields.
     fn choose_replaced_attempt(&self, job: &Job, upstreams: &Upstreams) -> Option<usize> {
-        let answering_index = job.attempts.iter().rposition(|attempt| {
+        let attempts = job.attempts.iter().enumerate();
+        let attempts = attempts.filter(|(_, attempt)| !attempt.is_redundant);
+        let oldest = attempts.clone().next();
+        let answering = attempts.clone().rfind(|(_, attempt)| {
             (upstreams.get(attempt.upstream)).is_some_and(|used| used.health <= Health::Unknown)
         });
-        match job.hedge_count {
-            0 => (!job.attempts.is_empty()).then_some(0),
-            _ => answering_index.or((job.attempts.len() >= MAX_ATTEMPTS).then_some(0)),
-        }
+        let replaced = match job.hedge_count {
+            0 => oldest,
+            _ => answering.or(oldest.filter(|_| attempts.count() >= MAX_ATTEMPTS)),
+        };
+        replaced.map(|(index, _)| index)
+    }
+
+    /// A few retransmissions on the path to the origins make all of the region's shields seem slow or
+    /// silent. They then still deliver sooner than an idle connection to another region.
+    fn choose_companion(
+        &self,
+        job: &Job,
+        target: UpstreamId,
+        upstreams: &Upstreams,
+        now: Instant,
+    ) -> Option<UpstreamId> {
+        let is_remote = |id| upstreams.get(id).is_some_and(|used| used.spec.is_remote);
+        let is_needed = job.priority == Priority::Live
+            && is_remote(target)
+            && (job.attempts.iter()).all(|attempt| is_remote(attempt.upstream));
+        let mut candidates = upstreams.iter_ranked().filter(|_| is_needed);
+        let companion = candidates.find(|(_, upstream)| {
+            let has_confirmed = upstream.min_round_trip.is_some();
+            !upstream.spec.is_remote && has_confirmed && !upstream.is_down(now)
+        });
+        companion.map(|(id, _)| id)
     }
 
     fn start_parallel_attempts(
@@ -121,7 +146,18 @@ impl Policy for EdgePolicy {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if job.attempts.len() > 1 && find_standby(upstreams, environment.now).is_none() {
+        if let Some(index) = job.attempts.iter().position(|attempt| attempt.is_redundant) {
+            let best = upstreams.iter_ranked().next();
+            let companion = upstreams.get(job.attempts[index].upstream);
+            if best.zip(companion).is_some_and(|((_, best), companion)| {
+                !best.spec.is_remote && companion.health <= Health::Unknown
+            }) {
+                let mut companion = job.attempts.remove(index);
+                companion.is_redundant = false;
+                job.close_attempts(environment);
+                job.attempts.push(companion);
+            }
+        } else if job.attempts.len() > 1 && find_standby(upstreams, environment.now).is_none() {
             let index = usize::from(!upstreams.is_impaired(job.attempts[0].upstream));
             job.close_attempt(index, environment);
         }

@@ -53,6 +53,18 @@ pub(super) trait Policy: Sync {
     /// Returns the index of the attempt that a hedge replaces, if any.
     fn choose_replaced_attempt(&self, job: &Job, upstreams: &Upstreams) -> Option<usize>;
 
+    /// Returns the upstream of a redundant attempt that must accompany the one that `job` has just
+    /// started at `target`.
+    fn choose_companion(
+        &self,
+        _job: &Job,
+        _target: UpstreamId,
+        _: &Upstreams,
+        _now: Instant,
+    ) -> Option<UpstreamId> {
+        None
+    }
+
     /// Holds a prefetch at further upstreams, where a hedge would come too late.
     fn start_parallel_attempts(
         &self,

@@ -118,9 +118,7 @@ impl Policy for ShieldPolicy {
     ) {
         for peer in select_redundant_peers(upstreams).into_iter().flatten() {
             if job.attempts.iter().all(|attempt| attempt.upstream != peer) {
-                let index = job.attempts.len();
-                job.start_attempt(peer, upstreams, environment);
-                job.attempts[index].is_redundant = true;
+                job.add_attempt(peer, true, upstreams, environment);
             }
         }
     }
