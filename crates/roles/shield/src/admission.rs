@@ -13,6 +13,8 @@ type QueueKey = (Priority, Arc<str>);
 /// The queue and the window. `T` identifies a request.
 pub struct Admission<T> {
     window: u64,
+    /// See [`Self::with_window_per_priority`].
+    counts_lower_priorities: bool,
     /// While set, only this many further requests below live priority are admitted.
     request_limit: Option<u32>,
     /// By priority and caller. No queue is empty.
@@ -45,17 +47,26 @@ pub struct PermitId {
 }
 
 impl<T> Admission<T> {
-    /// Creates an empty queue, which admits a request while those in service cost less than `window`.
-    /// Those of a lower priority do not count, because they may be far from their end.
+    /// Creates an empty queue, which admits requests while those in service cost less than `window`.
     pub fn new(window: u64) -> Self {
         Self {
             window,
+            counts_lower_priorities: true,
             request_limit: None,
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             request_count: 0,
             admitted_costs: [0; 3],
             admitted_cost_by_caller: BTreeMap::new(),
+        }
+    }
+
+    /// Like [`Self::new`], for a resource that requests hold for long. Those in service do not count
+    /// against a request of a higher priority.
+    pub fn with_window_per_priority(window: u64) -> Self {
+        Self {
+            counts_lower_priorities: false,
+            ..Self::new(window)
         }
     }
 
@@ -110,11 +121,11 @@ impl<T> Admission<T> {
                 Some((*priority, admitted_cost, *queue.keys().next()?))
             })
             .min()?;
-        if self.admitted_costs[..=priority as usize]
-            .iter()
-            .sum::<u64>()
-            >= self.window
-        {
+        let costs = match self.counts_lower_priorities {
+            true => &self.admitted_costs[..],
+            false => &self.admitted_costs[..=priority as usize],
+        };
+        if costs.iter().sum::<u64>() >= self.window {
             return None;
         }
         if let Some(limit) = self

@@ -20,6 +20,13 @@ impl Gate {
         Arc::new(Self(Mutex::new(Admission::new(window))))
     }
 
+    /// See [`Admission::with_window_per_priority`].
+    pub(crate) fn with_window_per_priority(window: u64) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Admission::with_window_per_priority(
+            window,
+        ))))
+    }
+
     /// Waits without a timeout. Dropping the future cancels the request.
     pub(crate) async fn acquire_permit(self: &Arc<Self>, request: PermitRequest) -> Permit {
         let (sender, admitted) = oneshot::channel();

@@ -48,7 +48,7 @@ impl MissQueues {
         Self {
             // One further read waits for each thread, so that the disk is never idle.
             disk: Gate::new(2 * MAX_CONCURRENT_READS as u64),
-            upstream: Gate::new(UPSTREAM_WINDOW_BYTES),
+            upstream: Gate::with_window_per_priority(UPSTREAM_WINDOW_BYTES),
             pacing: Gate::new(PACING_WINDOW_BYTES),
         }
     }
