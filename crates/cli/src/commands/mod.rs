@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod archive;
 mod audit;
 mod bridge;
 mod check;
@@ -48,6 +49,7 @@ pub enum Command {
     Audit(audit::Arguments),
     Status(status::Arguments),
     Stream(stream::Arguments),
+    Archive(archive::Arguments),
     Steer(steer::Arguments),
     Drain(drain::Arguments),
     ReplaceOrigin(replace_origin::Arguments),
@@ -72,6 +74,7 @@ impl Command {
             Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Stream(arguments) => block_on(stream::run(arguments)),
+            Self::Archive(arguments) => block_on(archive::run(arguments)),
             Self::Steer(arguments) => block_on(steer::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),
             Self::ReplaceOrigin(arguments) => block_on(replace_origin::run(arguments)),

@@ -11,7 +11,7 @@ use crate::{
     output::{print_json, print_line, print_table},
 };
 
-/// List, end and delete streams
+/// List, change, end and delete streams
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -27,6 +27,17 @@ pub struct Arguments {
 enum Action {
     /// List the streams and their states
     List,
+    /// Lengthen the rewind window of a stream
+    Set {
+        /// The name of the stream
+        name: String,
+        /// The new window, of up to 86400 s
+        #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=86_400))]
+        window: u32,
+        /// Set it even if the origins' disks may not hold it
+        #[arg(long)]
+        force: bool,
+    },
     /// End a stream. It stays playable for its window
     End {
         /// The name of the stream
@@ -46,11 +57,24 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let access = arguments.location.load_access()?;
     let token = access.read_token(match arguments.action {
         Action::End { .. } => TokenScope::Ingest,
-        Action::List | Action::Delete { .. } => TokenScope::Admin,
+        Action::List | Action::Set { .. } | Action::Delete { .. } => TokenScope::Admin,
     })?;
     let client = ControlClient::new(access.config.into())?;
     match arguments.action {
         Action::List => print_streams(&client.list_streams(&token).await?, arguments.json),
+        Action::Set {
+            name,
+            window,
+            force,
+        } => {
+            let stream = client.extend_window(&name, window, force, &token).await?;
+            match arguments.json {
+                true => {
+                    print_json(&json!({ "name": name, "epoch": stream.epoch, "window_s": window }))
+                }
+                false => print_line(format_args!("Stream {name} has a window of {window} s")),
+            }
+        }
         Action::End { name, force } => print_change(
             &client.end_stream(&name, force, &token).await?,
             "ended",

@@ -7,6 +7,7 @@
 mod dead_tracks;
 mod definition;
 mod events;
+mod excerpt;
 mod identifiers;
 mod incarnations;
 mod keys;
@@ -27,6 +28,7 @@ pub use events::{
     Event, EventContent, InbandEventStream, ListedEvent, MAX_INBAND_EVENT_STREAMS, Scte35Message,
     SpliceSignal,
 };
+pub use excerpt::{Excerpt, JoinError};
 pub use identifiers::{
     Checksum, ChecksumHasher, Epoch, Incarnation, InitId, PartKey, Position, TrackId,
 };

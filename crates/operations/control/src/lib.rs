@@ -9,6 +9,7 @@ mod providers;
 mod replies;
 mod report;
 mod streams;
+mod window;
 
 pub use client::ControlClient;
 pub use dashboard::add_dashboard;

@@ -74,7 +74,7 @@ impl ControlClient {
     }
 
     /// Every attempt has the epoch of the first read, so none can reach a later stream of the name.
-    async fn change_stream(
+    pub(crate) async fn change_stream(
         &self,
         name: &str,
         (method, suffix, timeout): (Method, &str, Duration),

@@ -99,6 +99,10 @@ pub enum Command {
         time_us: i64,
     },
     Source(Box<SourceCommand>),
+    ExtendWindow {
+        stream: String,
+        window_s: u32,
+    },
     PutLabel {
         stream: String,
         track: String,
@@ -124,6 +128,7 @@ impl Command {
             | Self::PutTrack { stream, .. }
             | Self::PutLabel { stream, .. }
             | Self::AddEvent { stream, .. }
+            | Self::ExtendWindow { stream, .. }
             | Self::PutPart { stream, .. }
             | Self::Discontinuity { stream, .. }
             | Self::EndStream { stream }

@@ -121,7 +121,7 @@ impl StreamEditor<'_> {
     }
 
     /// Returns the earlier descriptions that still apply to a retained run of segments.
-    fn list_superseded_tracks(&self) -> Vec<SupersededTrack> {
+    pub(crate) fn list_superseded_tracks(&self) -> Vec<SupersededTrack> {
         let is_in_use = |superseded: &&SupersededTrack| {
             let oldest_run = self.get_track(superseded.track).period_starts().first();
             oldest_run.is_some_and(|start| start.msn < superseded.end_msn)
@@ -134,7 +134,11 @@ impl StreamEditor<'_> {
             .collect()
     }
 
-    fn emit_definition(&mut self, definition: StreamDefinition, superseded: Vec<SupersededTrack>) {
+    pub(crate) fn emit_definition(
+        &mut self,
+        definition: StreamDefinition,
+        superseded: Vec<SupersededTrack>,
+    ) {
         self.recorder.emit_record(Record::DefinitionChanged {
             epoch: self.epoch,
             definition: Arc::new(definition),

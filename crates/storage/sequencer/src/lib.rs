@@ -19,6 +19,7 @@ mod recovery;
 pub mod sources;
 mod steering;
 pub mod text;
+mod window;
 
 use std::collections::BTreeMap;
 
@@ -211,6 +212,9 @@ impl Sequencer {
                 upload,
                 received_at_us,
             } => self.put_text(upload, *received_at_us, records),
+            Command::ExtendWindow { stream, window_s } => {
+                self.edit_stream(stream, records)?.extend_window(*window_s)
+            }
             Command::ReportFullDisks => {
                 self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;
                 Ok(Outcome::Applied)

@@ -44,6 +44,16 @@ impl Store {
         Ok(compute_base_reserve(&statvfs(&self.directory)?))
     }
 
+    /// Returns the bytes that further parts can take.
+    pub fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = statvfs(&self.directory)?;
+        let reserved_bytes = compute_base_reserve(&statistics) + self.get_log_reserve();
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let max_bytes = self.options.max_bytes.unwrap_or(u64::MAX);
+        let allowed_bytes = max_bytes.saturating_sub(self.get_usage().disk_bytes);
+        Ok(free_bytes.saturating_sub(reserved_bytes).min(allowed_bytes))
+    }
+
     /// Fails with [`ErrorKind::StorageFull`] unless `parts` fit. Compaction is exempt.
     pub(crate) fn reserve_space(
         &self,

@@ -5,12 +5,14 @@ mod backlog;
 mod batch;
 mod body;
 mod error;
+mod excerpts;
 mod parts;
 mod recordings;
 mod recovery;
 mod request;
 mod streams;
 mod text;
+mod window;
 
 use std::sync::Arc;
 
@@ -93,6 +95,13 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(
             "/v1/streams/{stream}/tracks/{track}/label",
             put(streams::put_label),
+        )
+        .route("/v1/streams/{stream}/window", put(window::put_window))
+        .route("/v1/storage", get(window::get_storage))
+        .route("/v1/streams/{stream}/excerpt", get(excerpts::get_excerpt))
+        .route(
+            "/v1/streams/{stream}/tracks/{track}/segments/{msn}",
+            get(excerpts::get_segment),
         )
         .route(FORCE_RECOVERY_PATH, post(recovery::force_recovery))
         .fallback(reject_path)

@@ -32,7 +32,7 @@ struct RangeQuery {
     end_us: Option<i64>,
 }
 
-enum Chunk {
+pub(super) enum Chunk {
     Section(Bytes),
     Part(Checksum),
 }
@@ -75,21 +75,25 @@ pub(super) async fn get_recording(mut request: IngestRequest) -> IngestResult {
         TrackKind::Audio => "audio/mp4",
         TrackKind::Text => "application/mp4",
     };
-    // With a Content-Length, every client notices a body that a failed read has cut short.
-    let length = [(CONTENT_LENGTH, total_bytes)];
+    let subject = format!("track {track:?} of source {id:?} of stream {stream:?}");
+    let body = stream_chunks(origin, chunks, total_bytes, subject);
+    Ok(([(CONTENT_TYPE, content_type)], body).into_response())
+}
+
+/// Reads `chunks` at the lowest priority while they are sent. `subject` names them in the log.
+pub(super) fn stream_chunks(
+    origin: Arc<Origin>,
+    chunks: Vec<Chunk>,
+    total_bytes: u64,
+    subject: String,
+) -> impl IntoResponse {
     let chunks = futures::stream::iter(chunks)
         .map(move |chunk| tokio::spawn(read_chunk(origin.clone(), chunk)))
         .buffered(READ_AHEAD_PARTS)
         .map(|result| result?)
-        .inspect_err(
-            move |error| tracing::warn!(%error, stream, id, track, "cannot read a recording"),
-        );
-    Ok((
-        [(CONTENT_TYPE, content_type)],
-        length,
-        Body::from_stream(chunks),
-    )
-        .into_response())
+        .inspect_err(move |error| tracing::warn!(%error, "cannot read {subject}"));
+    // With a Content-Length, every client notices a body that a failed read has cut short.
+    ([(CONTENT_LENGTH, total_bytes)], Body::from_stream(chunks))
 }
 
 async fn read_chunk(origin: Arc<Origin>, chunk: Chunk) -> io::Result<Bytes> {

@@ -1,0 +1,207 @@
+//! Copies a stream from the origins to a directory or to S3, as static HLS and DASH.
+//!
+//! Media files are written first. A checkpoint then writes the timeline of those files, from which
+//! a later process resumes, and the manifests, which are rendered from it.
+
+mod manifests;
+mod media;
+mod origins;
+mod output;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use livetier_encoding::{decode_frame, encode_frame};
+use livetier_node::ClusterAccess;
+use livetier_timeline::Excerpt;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    manifests::MULTIVARIANT_PATH, media::MediaCopier, origins::OriginClient, output::Output,
+};
+
+/// One checksummed frame with the [`Excerpt`] of the whole archive.
+const TIMELINE_PATH: &str = "timeline.v3";
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What is archived, and how.
+#[derive(Clone, Debug)]
+pub struct ArchiveOptions {
+    pub stream: String,
+    /// A path, or an `s3://` URL.
+    pub output: String,
+    /// Whether to continue until the stream ends, or to stop at its newest complete segment.
+    pub follows_stream: bool,
+    pub max_bytes_per_s: u64,
+}
+
+/// The state of an archive at a checkpoint.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Progress {
+    /// The number of segments of each track.
+    pub segment_count: u64,
+    pub duration_s: f64,
+    /// The size of the audio and video.
+    pub bytes: u64,
+    /// Whether the stream has ended, and the archive has its last segment.
+    pub is_complete: bool,
+}
+
+struct Archiver<'a> {
+    origins: &'a OriginClient,
+    output: &'a Output,
+    /// The segments whose files are written. `None` before the first.
+    archived: Option<Excerpt>,
+    /// The time of the latest checkpoint, and the end of its segments.
+    checkpoint: Option<(Instant, u64)>,
+}
+
+/// Creates or continues an archive, and passes each checkpoint to `report_progress`. What was copied
+/// before an error or `stop` is a playable archive too.
+pub async fn archive_stream(
+    access: &ClusterAccess,
+    options: &ArchiveOptions,
+    stop: CancellationToken,
+    report_progress: impl Fn(Progress),
+) -> Result<Progress> {
+    livetier_timeline::validate_name("the stream name", &options.stream)?;
+    let origins = OriginClient::new(access, &options.stream)?;
+    let describe_output = || format!("cannot use --output {}", options.output);
+    let output = Output::open(&options.output).with_context(describe_output)?;
+    let archived = read_timeline(&output, &options.stream)
+        .await
+        .with_context(describe_output)?;
+    let mut archiver = Archiver {
+        origins: &origins,
+        output: &output,
+        archived,
+        checkpoint: None,
+    };
+    let result = stop
+        .run_until_cancelled(archiver.copy_stream(options, &report_progress))
+        .await;
+    let progress = archiver.write_checkpoint().await;
+    result.transpose()?;
+    progress?.with_context(|| format!("stream {:?} has no complete segment", options.stream))
+}
+
+async fn read_timeline(output: &Output, stream_name: &str) -> Result<Option<Excerpt>> {
+    let Some(encoded) = output.read_file(TIMELINE_PATH).await? else {
+        let existing = output.read_file(MULTIVARIANT_PATH).await?;
+        ensure!(
+            existing.is_none(),
+            "it has a {MULTIVARIANT_PATH} that is not an archive's"
+        );
+        return Ok(None);
+    };
+    let archived: Excerpt = decode_frame(&mut &encoded[..])
+        .with_context(|| format!("its {TIMELINE_PATH} is corrupt"))?;
+    let name = &archived.stream.name;
+    ensure!(
+        **name == *stream_name,
+        "it is the archive of stream {name:?}"
+    );
+    Ok(Some(archived))
+}
+
+impl Archiver<'_> {
+    async fn copy_stream(
+        &mut self,
+        options: &ArchiveOptions,
+        report_progress: impl Fn(Progress),
+    ) -> Result<()> {
+        let copier = MediaCopier::new(self.origins, self.output, options.max_bytes_per_s);
+        while !self
+            .archived
+            .as_ref()
+            .is_some_and(|archived| archived.stream.ended)
+        {
+            let new_count = self.copy_excerpt(&copier).await?;
+            let is_due =
+                (self.checkpoint).is_none_or(|(time, _)| time.elapsed() >= CHECKPOINT_INTERVAL);
+            let end_msn = self.archived.as_ref().map(|archived| archived.msns.end);
+            if is_due
+                && end_msn != self.checkpoint.map(|(_, msn)| msn)
+                && let Some(progress) = self.write_checkpoint().await?
+            {
+                report_progress(progress);
+            }
+            match new_count {
+                Some(0) if !options.follows_stream => break,
+                Some(0) => sleep(POLL_INTERVAL).await,
+                Some(_) => {}
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of segments added to each track, or `None` if the stream has ended without any.
+    async fn copy_excerpt(&mut self, copier: &MediaCopier<'_>) -> Result<Option<u64>> {
+        let end_msn = self.archived.as_ref().map(|archived| archived.msns.end);
+        let excerpt = self
+            .origins
+            .fetch_excerpt(end_msn.map(|msn| msn - 1))
+            .await?;
+        let describe_error = "the archive cannot be continued; write the rest to another --output";
+        if let Some(archived) = &self.archived {
+            archived
+                .check_continuation(&excerpt)
+                .context(describe_error)?;
+        } else if excerpt.msns.is_empty() {
+            return Ok((!excerpt.stream.ended).then_some(0));
+        }
+        let msns = end_msn.unwrap_or(excerpt.msns.start)..excerpt.msns.end;
+        let epoch = self.archived.as_ref().unwrap_or(&excerpt).stream.epoch;
+        copier
+            .copy_segments(&excerpt.stream, epoch, msns.clone())
+            .await?;
+        match &mut self.archived {
+            Some(archived) => archived.append_excerpt(&excerpt)?,
+            None => self.archived = Some(excerpt),
+        }
+        Ok(Some(msns.end - msns.start))
+    }
+
+    /// Returns `None` if the archive has no segment.
+    async fn write_checkpoint(&mut self) -> Result<Option<Progress>> {
+        let Some(archived) = &self.archived else {
+            return Ok(None);
+        };
+        let mut encoded = Vec::new();
+        encode_frame(archived, &mut encoded);
+        (self
+            .output
+            .write_file(TIMELINE_PATH, "application/octet-stream", encoded.into()))
+        .await?;
+        for file in manifests::render_manifests(archived) {
+            self.output
+                .write_file(&file.path, file.content_type, file.bytes)
+                .await?;
+        }
+        self.checkpoint = Some((Instant::now(), archived.msns.end));
+        let stream = &archived.stream;
+        let tracks = stream
+            .definition
+            .media_track_ids()
+            .map(|id| &stream.tracks[usize::from(id)]);
+        Ok(Some(Progress {
+            segment_count: archived.msns.end - archived.msns.start,
+            duration_s: stream
+                .tracks
+                .iter()
+                .map(|track| track.end_us())
+                .max()
+                .unwrap_or(0) as f64
+                / 1e6,
+            bytes: tracks
+                .flat_map(|track| track.segments().iter())
+                .map(|segment| segment.length())
+                .sum(),
+            is_complete: stream.ended,
+        }))
+    }
+}

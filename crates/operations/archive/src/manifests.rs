@@ -1,0 +1,91 @@
+//! Renders an archive's playlists and DASH manifest as those of a finished clip.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use livetier_manifest::{
+    Clip, ClipEnd, DashOptions, Delivery, Document, Encoding, PlaylistRequest, Span, StreamListing,
+    TrackFile, TrackListing, render_dash_manifest, render_multivariant_playlist,
+};
+use livetier_timeline::{Excerpt, Track};
+
+pub(crate) const MULTIVARIANT_PATH: &str = "master.m3u8";
+const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
+
+pub(crate) struct Manifest {
+    pub path: String,
+    pub content_type: &'static str,
+    pub bytes: Bytes,
+}
+
+/// Returns each manifest after those that it links. A stream of opaque parts has no DASH manifest.
+pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
+    let stream = archived.to_ended_stream();
+    let list_track = |track: &Track| {
+        let mut listing = TrackListing::default();
+        listing.extend(track, track.part_indices().end, &stream.definition);
+        Arc::new(listing)
+    };
+    let listing = StreamListing::new(&stream, stream.tracks.iter().map(list_track).collect());
+    let clip = Clip {
+        first_msn: archived.msns.start,
+        end: ClipEnd::Open,
+    };
+    let (span, delivery) = (
+        Span::Clip(clip),
+        Delivery::Direct {
+            base_url: String::new(),
+        },
+    );
+    let request = PlaylistRequest {
+        span,
+        skip_end_msn: 0,
+        next_position: None,
+    };
+    let render_playlist = |id| {
+        let playlist = listing.get_playlist(listing.find_extent(id, request)?);
+        let track_name = &stream.definition.tracks[usize::from(id)].name;
+        let path = format!(
+            "{}/{track_name}/{}",
+            stream.epoch,
+            TrackFile::Playlist(span)
+        );
+        Some(Manifest::new(path, PLAYLIST_TYPE, &playlist))
+    };
+    let mut manifests = Vec::from_iter(stream.definition.track_ids().filter_map(render_playlist));
+    let options = DashOptions {
+        delivery: &delivery,
+        time_url: "",
+        reload_url: "",
+        is_reload: false,
+        has_seen_end: true,
+        requests_duration: false,
+        clock_us: 0,
+        reads_live_timeline: true,
+    };
+    if let Some(document) = render_dash_manifest(&listing.get_clip_listing(clip), options) {
+        manifests.push(Manifest::new(
+            "manifest.mpd".into(),
+            "application/dash+xml",
+            &document,
+        ));
+    }
+    let multivariant = render_multivariant_playlist(&listing, span, &delivery).into();
+    manifests.push(Manifest::new(
+        MULTIVARIANT_PATH.into(),
+        PLAYLIST_TYPE,
+        &multivariant,
+    ));
+    manifests
+}
+
+impl Manifest {
+    fn new(path: String, content_type: &'static str, document: &Document) -> Self {
+        let bytes = document.to_chunks(Encoding::Identity).concat().into();
+        Self {
+            path,
+            content_type,
+            bytes,
+        }
+    }
+}

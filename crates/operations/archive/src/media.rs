@@ -1,0 +1,154 @@
+//! Writes the segments and the initialization sections of an archive.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use livetier_manifest::{MediaFile, MediaName};
+use livetier_subtitles::{render_chunk, render_section, render_webvtt_file};
+use livetier_timeline::{Epoch, Segment, Stream, TextFormat, Track, TrackDefinition, TrackKind};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+
+use crate::{origins::OriginClient, output::Output};
+
+const CONCURRENT_SEGMENT_COUNT: usize = 8;
+
+/// Copies media at a limited rate.
+pub(crate) struct MediaCopier<'a> {
+    origins: &'a OriginClient,
+    output: &'a Output,
+    max_bytes_per_s: u64,
+    /// The earliest start of the next download.
+    next_start: Mutex<Instant>,
+}
+
+/// One track, and where its files go.
+#[derive(Clone, Copy)]
+struct TrackOutput<'a> {
+    output: &'a Output,
+    epoch: Epoch,
+    definition: &'a TrackDefinition,
+    track: &'a Track,
+}
+
+impl<'a> MediaCopier<'a> {
+    pub fn new(origins: &'a OriginClient, output: &'a Output, max_bytes_per_s: u64) -> Self {
+        Self {
+            origins,
+            output,
+            max_bytes_per_s,
+            next_start: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Writes the segments `msns` of every track, oldest first, into the directory of `epoch`.
+    pub async fn copy_segments(
+        &self,
+        stream: &Stream,
+        epoch: Epoch,
+        msns: Range<u64>,
+    ) -> Result<()> {
+        let tracks =
+            (stream.definition.tracks.iter().zip(&stream.tracks)).map(|(definition, track)| {
+                TrackOutput {
+                    output: self.output,
+                    epoch,
+                    definition,
+                    track,
+                }
+            });
+        let segments = msns.clone().flat_map(|msn| {
+            tracks
+                .clone()
+                .filter_map(move |target| Some((target, target.track.get_segment(msn)?)))
+        });
+        stream::iter(segments.filter(|(_, segment)| !segment.is_gap()))
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_SEGMENT_COUNT, |(target, segment)| {
+                self.copy_segment(target, segment)
+            })
+            .await?;
+        for target in tracks {
+            target.write_sections(msns.clone()).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_segment(&self, target: TrackOutput<'_>, segment: &Segment) -> Result<()> {
+        if let Some(format) = target.definition.get_text_format() {
+            return target.write_text_segment(format, segment).await;
+        }
+        let start = {
+            let mut next_start = self.next_start.lock().await;
+            let start = Instant::now().max(*next_start);
+            *next_start = start
+                + Duration::from_secs_f64(segment.length() as f64 / self.max_bytes_per_s as f64);
+            start
+        };
+        sleep_until(start).await;
+        let bytes = self
+            .origins
+            .fetch_segment(&target.definition.name, segment)
+            .await?;
+        target
+            .write_file(MediaFile::Segment(segment.header.msn), false, bytes)
+            .await
+    }
+}
+
+impl TrackOutput<'_> {
+    /// Writes the sections that the segments `msns` use, except that of the segment before them.
+    async fn write_sections(self, msns: Range<u64>) -> Result<()> {
+        let get_init_id = |msn| self.track.get_segment(msn)?.header.init;
+        let mut ids = BTreeSet::from_iter(msns.clone().filter_map(get_init_id));
+        ids.retain(|&id| Some(id) != msns.start.checked_sub(1).and_then(get_init_id));
+        for (id, stored) in self.track.inits().filter(|(id, _)| ids.contains(id)) {
+            let bytes = self
+                .definition
+                .get_text_format()
+                .map_or_else(|| stored.clone(), render_section);
+            self.write_file(MediaFile::Init(id), false, bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// DASH uses the CMAF form of WebVTT, and HLS the plain one.
+    async fn write_text_segment(self, format: TextFormat, segment: &Segment) -> Result<()> {
+        let (file, cues) = (MediaFile::Segment(segment.header.msn), segment.cues());
+        let chunks = (segment.part_indices().zip(segment.iter_part_ranges()))
+            .map(|(index, range_us)| render_chunk(format, index, cues, range_us));
+        self.write_file(file, false, Vec::from_iter(chunks).concat().into())
+            .await?;
+        if format == TextFormat::WebVtt
+            && let Some(range_us) = segment
+                .iter_part_ranges()
+                .reduce(|first, last| first.start..last.end)
+        {
+            let definitions = segment.header.init.and_then(|id| self.track.get_init(id));
+            let bytes =
+                render_webvtt_file(definitions.map_or(&[][..], |bytes| bytes), cues, range_us);
+            self.write_file(file, true, bytes).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_file(self, file: MediaFile, is_webvtt: bool, bytes: Bytes) -> Result<()> {
+        let name = MediaName {
+            incarnation: None,
+            file,
+            is_webvtt,
+        };
+        let content_type = match self.definition.kind {
+            _ if is_webvtt => "text/vtt",
+            TrackKind::Video => "video/mp4",
+            TrackKind::Audio => "audio/mp4",
+            TrackKind::Text => "application/mp4",
+        };
+        let path = format!("{}/{}/{name}", self.epoch, self.definition.name);
+        self.output.write_file(&path, content_type, bytes).await
+    }
+}
