@@ -54,8 +54,8 @@ fn check_subtitles(input: TextInput) {
 /// The samples after a cut keep their data and their encryption data.
 fn check_fragment(fragment: &Fragment, init: &InitSection, seed: usize) {
     fragment.find_captions(init);
-    let events = (fragment.iter_events(init)).chain(fragment.iter_sample_events(init));
-    for event in events.flatten() {
+    let _ = init.read_event_samples(&fragment.bytes);
+    for event in fragment.iter_events(init).flatten() {
         let _ = Splice::parse(&event.data);
     }
     let _ = (fragment.clone()).shift_time(init, seed as i64 * 1_000_003);

@@ -12,7 +12,7 @@ interface TestFixtures {
   /** Stopped at the end of the test. */
   processes: ProcessSet;
   /** Opens a player in a browser context of its own, and waits until it plays. */
-  openPlayer: (kind: PlayerKind, url: string) => Promise<Player>;
+  openPlayer: (kind: PlayerKind, url: string, licenseUrl?: string) => Promise<Player>;
 }
 
 interface WorkerFixtures {
@@ -71,10 +71,10 @@ export const test = base.extend<TestFixtures, WorkerFixtures>({
   },
   openPlayer: async ({ browser, siteUrl }, use) => {
     const players: Player[] = [];
-    await use(async (kind, url) => {
+    await use(async (kind, url, licenseUrl) => {
       const player = new Player(await browser.newPage());
       players.push(player);
-      await player.start(siteUrl, kind, url);
+      await player.start(siteUrl, kind, url, licenseUrl);
       return player;
     });
     await Promise.all(players.map((player) => player.page.close()));

@@ -12,13 +12,14 @@ const shakaConfig: object = createRequire(import.meta.url)("../../shaka-config.j
 export class Player {
   constructor(readonly page: Page) {}
 
-  async start(siteUrl: string, kind: PlayerKind, url: string) {
+  async start(siteUrl: string, kind: PlayerKind, url: string, licenseUrl?: string) {
     await this.page.goto(siteUrl);
     await this.page.addScriptTag({ url: "/tests/support/probe.js", type: "module" });
     await this.page.evaluate((args) => probe.startPlayer(...args), [
       kind,
       url,
       shakaConfig,
+      licenseUrl,
     ] as const);
     await this.playFor(1);
   }

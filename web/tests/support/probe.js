@@ -21,6 +21,8 @@ export class PlaybackProbe {
   };
   /** @type {(index: number) => void} Leaves the buffer intact, as adaptive switching does. */
   selectRendition = () => {};
+  /** @type {string | undefined} */
+  #licenseUrl;
   /** Displays the first subtitle track. */
   selectSubtitles = () => {};
   #position = 0;
@@ -30,8 +32,10 @@ export class PlaybackProbe {
    * @param {PlayerKind} kind
    * @param {string} url
    * @param {object} shakaConfig
+   * @param {string} [licenseUrl] A ClearKey licence server.
    */
-  async startPlayer(kind, url, shakaConfig) {
+  async startPlayer(kind, url, shakaConfig, licenseUrl) {
+    this.#licenseUrl = licenseUrl;
     const observer = new PerformanceObserver((list) => {
       for (const entry of /** @type {PerformanceResourceTiming[]} */ (list.getEntries())) {
         this.#state.urls.push(entry.name);
@@ -84,7 +88,19 @@ export class PlaybackProbe {
   async #startHlsJs(url, config) {
     /** @type {typeof import("hls.js").default} */
     const Hls = await loadLibrary("hls.js/dist/hls.min.js", "Hls");
-    const hls = new Hls(config);
+    const licenseUrl = this.#licenseUrl;
+    const drmConfig = licenseUrl && {
+      emeEnabled: true,
+      drmSystems: { "org.w3.clearkey": { licenseUrl, generateRequest: requestPlaylistKey } },
+    };
+    const hls = new Hls({ ...config, ...drmConfig });
+    const markerIds = new Set();
+    hls.on(Hls.Events.LEVEL_UPDATED, (_event, { details }) => {
+      for (const id of Object.keys(details.dateRanges)) {
+        if (!markerIds.has(id)) this.#state.markers.push(id);
+        markerIds.add(id);
+      }
+    });
     hls.on(Hls.Events.ERROR, (_event, { fatal, details, error }) => {
       if (fatal) this.#state.errors.push(`${details}: ${error.message}`);
     });
@@ -108,6 +124,14 @@ export class PlaybackProbe {
     const shaka = await loadLibrary("shaka-player/dist/shaka-player.compiled.js", "shaka");
     const player = new shaka.Player();
     player.configure(config);
+    if (this.#licenseUrl) {
+      player.configure("drm.servers", { "org.w3.clearkey": this.#licenseUrl });
+      // Shaka knows no ClearKey format of EXT-X-KEY, apart from one that holds the key.
+      player.configure("manifest.ignoreDrmInfo", url.includes(".m3u8"));
+    }
+    player.addEventListener("scte35enter", (/** @type {CustomEvent} */ { detail }) =>
+      this.#state.markers.push(detail.id),
+    );
     extendPlayer?.(player);
     player.addEventListener("error", (/** @type {CustomEvent} */ { detail }) => {
       const isFatal = detail.severity === shaka.util.Error.Severity.CRITICAL;
@@ -136,6 +160,17 @@ export class PlaybackProbe {
     player.on("error", (/** @type {{ error: Error }} */ { error }) =>
       this.#state.errors.push(error.message),
     );
+    const onStart = { mode: dashjs.MediaPlayer.events.EVENT_MODE_ON_START };
+    const addMarker = (/** @type {{ event: { id: number } }} */ { event }) =>
+      this.#state.markers.push(`${event.id}`);
+    player.on("urn:scte:scte35:2014:xml+bin", addMarker, null, onStart);
+    if (this.#licenseUrl) {
+      // dash.js cannot request a ClearKey licence with a pssh box, so it needs rotating keys in advance.
+      const clearkeys = await (await fetch(this.#licenseUrl)).json();
+      const source = clearkeys ? { clearkeys } : { serverURL: this.#licenseUrl };
+      player.setProtectionData({ "org.w3.clearkey": source });
+      player.updateSettings({ streaming: { protection: { ignoreEmeEncryptedEvent: true } } });
+    }
     player.initialize(this.#video, url, true);
     this.#getLatency = () => player.getCurrentLiveLatency();
     this.selectRendition = (index) => {
@@ -179,7 +214,25 @@ function createState() {
     latencies: /** @type {number[]} */ ([]),
     urls: /** @type {string[]} */ ([]),
     successfulUrls: /** @type {string[]} */ ([]),
+    /** The identifiers of the SCTE-35 events that the player has reported. */
+    markers: /** @type {string[]} */ ([]),
     errors: /** @type {string[]} */ ([]),
+  };
+}
+
+/**
+ * Makes hls.js request the ClearKey licence that the playlist names. By default it pairs a key with
+ * the next pssh box of any track, which with key rotation can be that of another key.
+ * @param {string} _initDataType
+ * @param {ArrayBuffer | null} _initData
+ * @param {{ decryptdata: { keyId: Uint8Array | null } }} context
+ */
+function requestPlaylistKey(_initDataType, _initData, { decryptdata }) {
+  const keyId = btoa(String.fromCharCode(...(decryptdata.keyId ?? [])));
+  const kids = [keyId.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")];
+  return {
+    initDataType: "keyids",
+    initData: new TextEncoder().encode(JSON.stringify({ kids })).buffer,
   };
 }
 

@@ -1,6 +1,7 @@
 //! Encoders and `livetier publish` against a running cluster, judged by what an edge serves.
 
 mod bridge;
+mod broadcast;
 #[path = "../support/clock.rs"]
 mod clock;
 mod encoder;

@@ -41,6 +41,8 @@ pub enum EncryptionScheme {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pssh {
     pub system_id: u128,
+    /// The first key that a box of version 1 lists.
+    pub key_id: Option<KeyId>,
     /// The whole box.
     pub bytes: Bytes,
     /// Its `Data` field.
@@ -135,14 +137,18 @@ impl Pssh {
         let mut fields = content;
         let [version, ..] = fields.try_get_u32()?.to_be_bytes();
         let system_id = fields.try_get_u128()?;
-        if version > 0 {
-            let key_count = fields.try_get_u32()? as usize;
-            fields = skip_bytes(fields, key_count * size_of::<KeyId>())?;
-        }
+        let key_count = if version > 0 {
+            fields.try_get_u32()? as usize
+        } else {
+            0
+        };
+        let key_id = fields.first_chunk().copied().filter(|_| key_count > 0);
+        fields = skip_bytes(fields, key_count * size_of::<KeyId>())?;
         let data_bytes = fields.try_get_u32()? as usize;
         let data = fields.get(..data_bytes).ok_or(CmafError::Truncated)?;
         Ok(Self {
             system_id,
+            key_id,
             bytes: build_box(b"pssh", &[content]).into(),
             data: Bytes::copy_from_slice(data),
         })

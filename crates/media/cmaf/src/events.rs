@@ -4,7 +4,8 @@ use bytes::{Buf, Bytes};
 
 use crate::{
     CmafError, Fragment, InitSection, Result,
-    boxes::{filter_boxes, get_offset, iterate_boxes},
+    boxes::{filter_boxes, find_box, get_offset, iterate_boxes},
+    movie_fragment::MovieFragment,
 };
 
 /// The scheme of an event message whose data is a binary SCTE-35 message.
@@ -32,25 +33,40 @@ impl Fragment {
             EventMessage::parse_emsg(content, start_us)
         })
     }
+}
 
-    /// Yields the events in the samples of a fragment of an event track.
-    pub fn iter_sample_events(
-        &self,
-        init: &InitSection,
-    ) -> impl Iterator<Item = Result<EventMessage>> {
-        self.samples.iter().flat_map(move |sample| {
-            iterate_boxes(&sample.data).filter_map(move |(kind, content)| match &kind {
-                b"emsg" => Some(EventMessage::parse_emsg(
-                    content,
-                    init.convert_to_us(sample.decode_time),
-                )),
-                b"emib" => Some(
-                    EventMessage::read_emib(content, sample.decode_time, init)
-                        .ok_or(CmafError::InvalidEventBox("emib")),
-                ),
-                _ => None,
-            })
-        })
+impl InitSection {
+    /// Returns the events in the [`Item::Fragment`](crate::Item::Fragment) `bytes` of an event track,
+    /// each with the decode time of its sample in microseconds.
+    pub fn read_event_samples(&self, bytes: &Bytes) -> Result<Vec<(i64, EventMessage)>> {
+        let mut events = Vec::new();
+        for sample in MovieFragment::parse(bytes, self, None)?.samples {
+            let time_us = self.convert_to_us(sample.decode_time);
+            for (kind, content) in iterate_boxes(&sample.data) {
+                let event = match &kind {
+                    b"emsg" => EventMessage::parse_emsg(content, time_us)?,
+                    b"emib" => EventMessage::read_emib(content, sample.decode_time, self)
+                        .ok_or(CmafError::InvalidEventBox("emib"))?,
+                    _ => continue,
+                };
+                events.push((time_us, event));
+            }
+        }
+        Ok(events)
+    }
+}
+
+/// Whether `bytes`, an initialization section, has the handler of a metadata track.
+pub fn is_event_section(bytes: &[u8]) -> bool {
+    find_box(bytes, "moov/trak/mdia/hdlr").is_ok_and(|hdlr| hdlr.get(8..12) == Some(b"meta"))
+}
+
+/// Returns the codec string of the metadata sample entry `kind`.
+pub(crate) fn format_codecs(kind: &[u8; 4]) -> Result<String> {
+    let name = kind.escape_ascii().to_string();
+    match kind {
+        b"evte" | b"urim" => Ok(name),
+        _ => Err(CmafError::UnsupportedEventTrack(name)),
     }
 }
 

@@ -53,7 +53,7 @@ pub enum MediaFormat {
     Audio {
         channels: u16,
     },
-    /// Only [`InitSection::parse_text`] returns this.
+    /// Subtitles, or an event track. Only [`InitSection::parse_text`] returns this.
     Text,
 }
 
@@ -95,17 +95,18 @@ impl InitSection {
                     codecs::count_channels(&kind, children)?.unwrap_or(declared_channels);
                 (MediaFormat::Audio { channels }, children)
             }
-            _ if crate::is_text_section(bytes) => (MediaFormat::Text, &entry[entry.len()..]),
+            _ if crate::is_text_section(bytes) || crate::is_event_section(bytes) => {
+                (MediaFormat::Text, &entry[entry.len()..])
+            }
             _ => return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string())),
         };
         let fixed_bytes = entry.len() - children.len();
         let encryption = Encryption::parse(moov, entries, fixed_bytes)?.map(Arc::new);
-        // No manifest signals the keys yet.
-        if encryption.is_some() {
-            return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string()));
-        }
         let kind = find_original_format(kind, children)?;
         let codecs = match format {
+            MediaFormat::Text if crate::is_event_section(bytes) => {
+                crate::events::format_codecs(&kind)?
+            }
             MediaFormat::Text => crate::text::format_codecs(&kind, entry)?,
             _ => codecs::format_codecs(&kind, children)?,
         };

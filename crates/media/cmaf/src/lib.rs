@@ -23,7 +23,7 @@ mod writer;
 pub use captions::CaptionServices;
 pub use decode_time::shift_decode_time;
 pub use encryption::{Encryption, EncryptionScheme, KeyId, MAX_PSSH_BYTES, Pssh};
-pub use events::{EventMessage, SCTE35_SCHEME};
+pub use events::{EventMessage, SCTE35_SCHEME, is_event_section};
 pub use fragment::{Fragment, Sample};
 pub use init::{InitSection, MediaFormat};
 pub use reader::FragmentReader;
@@ -52,6 +52,8 @@ pub enum CmafError {
     UnsupportedCodec(String),
     #[error("sample entry {0:?} is not a supported subtitle format; use wvtt, or stpp with text")]
     UnsupportedText(String),
+    #[error("sample entry {0:?} is not a supported event track format; use evte or urim")]
+    UnsupportedEventTrack(String),
     #[error("encryption scheme {0:?} is not supported; use cenc or cbcs")]
     UnsupportedEncryptionScheme(String),
     #[error("the encryption data in the {0} box is truncated or inconsistent")]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::{
-    CmafError, Encryption, Fragment, KeyId, Result, Sample,
+    CmafError, Encryption, Fragment, KeyId, Pssh, Result, Sample,
     boxes::{filter_boxes, find_box, find_full_box, skip_bytes},
     encryption::{
         KEY_GROUPING_TYPE, KeyParameters, collect_pssh_boxes, find_key_grouping_box,
@@ -34,7 +34,7 @@ pub(crate) struct SampleEncryption {
     has_subsamples: bool,
 }
 
-/// The key of a fragment's first sample.
+/// The key of a fragment's first encrypted sample, or the one that a clear lead announces.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FragmentKey {
     pub key_id: KeyId,
@@ -48,6 +48,12 @@ impl Fragment {
         let pssh = collect_pssh_boxes(find_box(&self.bytes, "moof").ok()?).ok()?;
         let key_id = (self.samples.iter())
             .find_map(|sample| Some(sample.get_protection()?.parameters.key_id))
+            .or_else(|| {
+                Pssh::parse_all(&pssh)
+                    .ok()?
+                    .iter()
+                    .find_map(|pssh| pssh.key_id)
+            })
             .or((!pssh.is_empty()).then_some(encryption.default_key_id))?;
         Some(FragmentKey { key_id, pssh })
     }

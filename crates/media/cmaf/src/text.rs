@@ -54,7 +54,7 @@ pub(crate) fn format_codecs(kind: &[u8; 4], entry: &[u8]) -> Result<String> {
 }
 
 impl InitSection {
-    /// Parses the initialization section of a subtitle track.
+    /// Parses the initialization section of a subtitle track or an event track.
     pub fn parse_text(bytes: &[u8]) -> Result<Self> {
         let section = Self::parse_any(bytes)?;
         match section.format {

@@ -14,7 +14,9 @@ macro_rules! append {
 
 mod clip;
 mod dash;
+mod date_ranges;
 mod document;
+mod encryption;
 mod extent;
 mod format;
 mod listing;

@@ -7,8 +7,8 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition, Substitute,
-    SupersededTrack, Track, TrackDefinition, TrackId, TrackKind, is_dead_at,
+    Epoch, Incarnations, ListedEvent, Position, Segment, SegmentHeader, Stream, StreamDefinition,
+    Substitute, SupersededTrack, Track, TrackDefinition, TrackId, TrackKind, is_dead_at,
 };
 use parking_lot::Mutex;
 
@@ -16,6 +16,7 @@ use crate::{
     Clip, Document, Extent,
     dash::RenderedPeriods,
     document::{Fragment, RecentFragments},
+    encryption::TrackKeys,
     extent::Boundaries,
 };
 
@@ -33,6 +34,7 @@ pub struct StreamListing {
     pub name: Arc<str>,
     pub definition: Arc<StreamDefinition>,
     pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
+    pub(crate) events: Arc<[ListedEvent]>,
     /// In the order of the definition.
     pub tracks: Vec<Arc<TrackListing>>,
     /// For each track, also for one that lists nothing yet.
@@ -67,6 +69,7 @@ pub struct TrackListing {
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
+    pub(crate) keys: Arc<TrackKeys>,
 }
 
 /// Exactly [`BLOCK_LENGTH`] closed segments.
@@ -100,6 +103,7 @@ impl StreamListing {
             name: stream.name.clone(),
             definition: stream.definition.clone(),
             superseded_tracks: stream.superseded_tracks.clone(),
+            events: stream.events.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
             incarnations: (stream.tracks.iter().map(Track::incarnations).cloned()).collect(),
@@ -119,6 +123,7 @@ impl StreamListing {
             name: self.name.clone(),
             definition: self.definition.clone(),
             superseded_tracks: self.superseded_tracks.clone(),
+            events: self.events.clone(),
             tracks: self.tracks.clone(),
             incarnations: self.incarnations.clone(),
             ended: self.has_clip_ended(clip),
@@ -291,6 +296,9 @@ impl TrackListing {
             };
         }
         self.part_end = part_end;
+        if let Some(keys) = self.keys.find_update(track) {
+            self.keys = keys.into();
+        }
         let next_msn = self.next_position().map_or(0, |position| position.msn);
         let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track

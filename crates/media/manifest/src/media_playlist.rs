@@ -12,6 +12,7 @@ use livetier_timeline::{
 use crate::{
     Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
     document::Fragment,
+    encryption::{SegmentKey, write_key_tags},
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
     listing::{Block, Entry, GROUP_LENGTH},
@@ -28,6 +29,8 @@ impl StreamListing {
         let (first_msn, next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
             track,
+            encrypted_stream: Some(self)
+                .filter(|_| self.tracks.iter().any(|track| track.keys.has_encryption())),
             incarnations: &self.incarnations,
             definition,
             listing,
@@ -49,13 +52,19 @@ impl StreamListing {
             writer.write_skip(&mut text, next_msn);
         }
 
-        let end_msn = self.find_end_msn(extent);
+        let (end_msn, date_ranges) = (self.find_end_msn(extent), self.render_date_ranges(extent));
         let [block_index, block_end] = [next_msn, end_msn]
             .map(|msn| (listing.history).partition_point(|block| block.msns().end <= msn));
         let blocks @ [first, .., last] = &listing.history[block_index..block_end] else {
             writer.write_segments(&mut text, next_msn..end_msn);
-            write_trailer(&mut text, self, track, span);
-            return text.into();
+            let Some(date_ranges) = date_ranges else {
+                write_trailer(&mut text, self, track, span);
+                return text.into();
+            };
+            let mut trailer = String::new();
+            write_trailer(&mut trailer, self, track, span);
+            let [text, trailer] = [text, trailer].map(Fragment::new);
+            return Document::from_fragments(vec![text, date_ranges, trailer]);
         };
         // The head is the same in many versions, and the tail for every span. Only the trailer is new.
         let (mut tail, mut trailer) = (String::new(), String::new());
@@ -65,6 +74,7 @@ impl StreamListing {
         let mut fragments = vec![listing.recent_fragments.get_or_insert(text)];
         writer.render_blocks(&mut fragments, &blocks[1..]);
         fragments.push(listing.recent_fragments.get_or_insert(tail));
+        fragments.extend(date_ranges);
         fragments.push(Fragment::new_stored(trailer));
         Document::from_fragments(fragments)
     }
@@ -138,6 +148,8 @@ struct SegmentWriter<'a> {
     definition: &'a StreamDefinition,
     listing: &'a TrackListing,
     track: TrackId,
+    /// `None` if no track is encrypted.
+    encrypted_stream: Option<&'a StreamListing>,
     /// For each track of the stream.
     incarnations: &'a [Incarnations],
     /// The first segment of the full playlist.
@@ -210,6 +222,12 @@ impl SegmentWriter<'_> {
         {
             self.write_map(text, init);
         }
+        if self.encrypted_stream.is_some() {
+            // Players take the keys of a delta's segments from the delta alone.
+            let previous = previous.filter(|_| header.msn != self.first_written_msn);
+            let previous_key = previous.and_then(|previous| self.find_key(previous));
+            write_key_tags(text, self.find_key(entry), previous_key);
+        }
         if !is_date_implied {
             let date_us = header.date_us + header.program_date_offset_us;
             append!(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", Date(date_us));
@@ -265,6 +283,12 @@ impl SegmentWriter<'_> {
         let find_later =
             || (self.listing.iter_runs_from(entry.header.msn)).find_map(|(start, _)| start.init);
         Some((None, entry.header.init.or_else(find_later)?))
+    }
+
+    fn find_key(&self, entry: Entry) -> Option<SegmentKey<'_>> {
+        let (substitute, init) = self.find_init(entry)?;
+        let track = substitute.unwrap_or(self.track);
+        (self.encrypted_stream?).find_segment_key(track, init, entry.header.msn)
     }
 
     fn write_parts(&self, text: &mut String, msn: u64) {

@@ -12,8 +12,7 @@ const MANIFEST_EXTENSIONS: [&str; 2] = ["mpd", "m3u8"];
 const VIDEO_EXTENSIONS: [&str; 3] = ["cmfv", "m4v", "ismv"];
 const AUDIO_EXTENSIONS: [&str; 3] = ["cmfa", "m4a", "isma"];
 const OTHER_MEDIA_EXTENSIONS: [&str; 5] = ["m4s", "mp4", "m4f", "fmp4", "cmaf"];
-const TEXT_EXTENSIONS: [&str; 6] = ["cmft", "ismt", "vtt", "webvtt", "srt", "ttml"];
-const METADATA_EXTENSIONS: [&str; 1] = ["cmfm"];
+const TEXT_EXTENSIONS: [&str; 7] = ["cmft", "cmfm", "ismt", "vtt", "webvtt", "srt", "ttml"];
 /// Words that tell an initialization section from a segment, and not one track from another.
 const ROLE_WORDS: [&str; 7] = [
     "init", "header", "chunk", "segment", "seg", "media", "streams",
@@ -52,11 +51,6 @@ pub(crate) fn split_run(path: &str) -> Result<(Option<&str>, &str), Failure> {
             "run=NAME must directly follow the stream's name in the path",
         ));
     }
-    if has_extension(file, &METADATA_EXTENSIONS) {
-        return Err(describe_invalid(
-            "metadata tracks are not supported; remove them from the encoder's output",
-        ));
-    }
     run.map(|run| validate_name("run name", run))
         .transpose()
         .map_err(describe_invalid)?;
@@ -72,7 +66,7 @@ pub(crate) fn is_auxiliary_file(file: &str) -> bool {
     has_extension(file, &MANIFEST_EXTENSIONS) || (is_part_number && strip_extension(stem) != stem)
 }
 
-/// Whether the extension of `file` is one of subtitles.
+/// Whether the extension of `file` is one of subtitles or of an event track.
 pub(crate) fn is_text_file(file: &str) -> bool {
     has_extension(file, &TEXT_EXTENSIONS)
 }
@@ -361,7 +355,6 @@ mod tests {
         for (path, expected) in [
             ("run=/1.m4s", "run name"),
             ("v/run=a/1.m4s", "must directly follow"),
-            ("scte/1.cmfm", "not supported"),
         ] {
             let failure = split_run(path).unwrap_err();
             assert!(failure.message.contains(expected), "{failure}");

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use livetier_timeline::{Event, EventContent, Record, SpliceSignal, validate_name};
+use bytes::Bytes;
+use livetier_cmaf::{Splice, SpliceError};
+use livetier_timeline::{Event, EventContent, Record, Scte35Message, SpliceSignal, validate_name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Outcome, Rejection, editor::StreamEditor, parts::validate_size};
@@ -21,6 +23,25 @@ pub struct EventRequest {
     /// On the clock of `EXT-X-PROGRAM-DATE-TIME`. The default is the end of the stream's media.
     pub program_date_us: Option<i64>,
     pub content: EventContent,
+}
+
+/// Returns the event of the SCTE-35 message `section`, or `None` for a heartbeat. The proposer calls
+/// this, so stored logs do not depend on it.
+pub fn parse_scte35(section: Bytes) -> Result<Option<EventContent>, SpliceError> {
+    let (signal, duration_us) = match Splice::parse(&section)? {
+        Splice::Out {
+            event_id,
+            duration_us,
+        } => (SpliceSignal::Out(event_id), duration_us),
+        Splice::In { event_id } => (SpliceSignal::In(event_id), None),
+        Splice::Other => (SpliceSignal::Other, None),
+        Splice::Heartbeat => return Ok(None),
+    };
+    Ok(Some(EventContent {
+        duration_us,
+        scte35: Some(Scte35Message { signal, section }),
+        asset_list: None,
+    }))
 }
 
 impl StreamEditor<'_> {
@@ -50,6 +71,27 @@ impl StreamEditor<'_> {
         let id = Some(request.id.clone());
         self.add_event(id, (date_us, offset_us), request.content.clone())?;
         Ok(Outcome::Applied)
+    }
+
+    /// Adds an encoder's event, unless the stream has it. Renditions, segments and redundant encoders
+    /// all repeat an event, the last with dates of their own.
+    pub fn add_encoder_event(
+        &mut self,
+        (date_us, program_date_offset_us): (i64, i64),
+        content: EventContent,
+    ) -> Result<(), Rejection> {
+        let tolerance_us = self.stream().definition.max_segment_duration_us();
+        let is_copy = |event: &Arc<Event>| {
+            event.date_us.abs_diff(date_us) <= tolerance_us
+                && match content.get_signal() {
+                    Some(SpliceSignal::Other) => event.content.scte35 == content.scte35,
+                    signal => event.content.get_signal() == signal,
+                }
+        };
+        if self.iter_events().any(is_copy) {
+            return Ok(());
+        }
+        self.add_event(None, (date_us, program_date_offset_us), content)
     }
 
     /// Removes the events that end before the oldest retained segment.

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 pub use command::{Command, Conflict, Outcome, PartUpload, Predecessor, Rejection, Tombstone};
 pub use deletions::DeletionTimes;
 use editor::{Recorder, StreamEditor, StreamState};
-pub use events::EventRequest;
+pub use events::{EventRequest, parse_scte35};
 pub use gaps::is_in_final_gap;
 pub use identity::Precondition;
 use livetier_timeline::{

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use livetier_sequencer::{
-    sources::{AppendRequest, SourceStatus},
+    sources::{AppendRequest, EventUpload, SourceStatus},
     text::TextUpload,
 };
 use parking_lot::Mutex;
@@ -260,6 +260,14 @@ impl IngestClient {
     pub async fn put_text(&self, upload: &TextUpload) -> Result<(), IngestError> {
         let body = serde_json::to_vec(upload).expect("an upload has only string keys");
         let target = format!("{}/sources/text", upload.stream);
+        let request = Request::new(Method::POST, target, body.into());
+        self.send_request(request).await.map(drop)
+    }
+
+    /// Sends the events of a gateway's event track.
+    pub async fn put_events(&self, upload: &EventUpload) -> Result<(), IngestError> {
+        let body = serde_json::to_vec(upload).expect("an upload has only string keys");
+        let target = format!("{}/sources/events", upload.stream);
         let request = Request::new(Method::POST, target, body.into());
         self.send_request(request).await.map(drop)
     }

@@ -3,6 +3,7 @@
 use livetier_timeline::{Role, TrackDefinition, TrackKind, VideoRange};
 
 use super::{
+    events::write_inband_event_streams,
     forecast::Recovery,
     latency::write_latency_signalling,
     periods::{Period, TrackRun},
@@ -22,23 +23,25 @@ pub(super) fn write_adaptation_sets(
     for run in period.tracks.iter().chain(&text_runs) {
         match sets
             .iter_mut()
-            .find(|set| can_switch(set[0].definition, run.definition))
+            .find(|set| can_switch(set[0].definition, run.definition) && has_same_key(set[0], run))
         {
             Some(set) => set.push(run),
             None => sets.push(vec![run]),
         }
     }
     let default_id = find_default_track(period.tracks.iter().map(|run| (run.id, run.definition)));
-    for set in sets {
+    for set in &sets {
         write_set_start(
             text,
             (stream, period),
             set[0],
             set.iter()
                 .any(|run| Some(run.id) == default_id || is_default_text(run.definition)),
+            &sets,
         );
         for run in set {
             write_representation_start(text, run.definition);
+            write_inband_event_streams(text, &stream.definition.tracks[usize::from(run.id)]);
             write_segment_template(text, stream, period, run, recovery);
             text.push_str("   </Representation>\n");
         }
@@ -52,6 +55,7 @@ fn write_set_start(
     (stream, period): (&StreamListing, &Period),
     run: &TrackRun,
     is_default: bool,
+    sets: &[Vec<&TrackRun>],
 ) {
     let (kind, media_type) = match run.definition.kind {
         TrackKind::Video => ("video", "video"),
@@ -71,6 +75,8 @@ fn write_set_start(
         text.push_str(" selectionPriority=\"2\"");
     }
     text.push_str(">\n");
+    (run.listing.keys).write_content_protection(text, run.init, run.msns.clone());
+    write_set_switching(text, run, sets);
     write_video_range(text, run.definition);
     if let Some(label) = &run.definition.label {
         append!(text, "   <Label>{}</Label>\n", XmlText(label));
@@ -91,6 +97,17 @@ fn write_set_start(
             "urn:mpeg:dash:role:2011",
             name.as_str().unwrap_or_default(),
         );
+    }
+}
+
+/// Lets players switch between the set that begins with `run` and those that differ only in their key.
+fn write_set_switching(text: &mut String, run: &TrackRun, sets: &[Vec<&TrackRun>]) {
+    let others = (sets.iter().map(|set| set[0]))
+        .filter(|other| other.id != run.id && can_switch(other.definition, run.definition));
+    let ids = Vec::from_iter(others.map(|other| other.id.0.to_string()));
+    if !ids.is_empty() {
+        let scheme = "urn:mpeg:dash:adaptation-set-switching:2016";
+        write_descriptor(text, "SupplementalProperty", scheme, &ids.join(","));
     }
 }
 
@@ -171,7 +188,20 @@ fn write_representation_start(text: &mut String, track: &TrackDefinition) {
     }
 }
 
-/// Whether two tracks belong in one adaptation set.
+/// An adaptation set has one `ContentProtection` description.
+fn has_same_key(first: &TrackRun, second: &TrackRun) -> bool {
+    let [first, second] = [first, second].map(|run| {
+        let encryption = run.listing.keys.find_encryption(run.init)?;
+        Some((
+            encryption.scheme,
+            encryption.default_key_id,
+            &encryption.pssh,
+        ))
+    });
+    first == second
+}
+
+/// Whether a player may switch between two tracks.
 fn can_switch(first: &TrackDefinition, second: &TrackDefinition) -> bool {
     first.kind == second.kind
         && first.kind != TrackKind::Text

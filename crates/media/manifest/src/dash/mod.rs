@@ -5,6 +5,7 @@
 //! `journal/m2-dash-timeline.md`.
 
 mod adaptation;
+mod events;
 mod forecast;
 mod latency;
 mod periods;
@@ -130,6 +131,7 @@ fn render_periods(
         if recovery != Recovery::None {
             forecast::write_expiry_events(&mut text, period);
         }
+        events::write_event_streams(&mut text, stream, &periods, index);
         adaptation::write_adaptation_sets(&mut text, stream, period, recovery);
         text.push_str(" </Period>\n");
     }

@@ -208,7 +208,7 @@ impl Fixture {
         StreamListing::new(stream, tracks.collect())
     }
 
-    fn apply_command(&mut self, command: Command) {
+    pub fn apply_command(&mut self, command: Command) {
         self.sequencer
             .apply_command(&command, &mut Vec::new())
             .unwrap();

@@ -8,4 +8,5 @@ mod descriptions;
 mod fixture;
 mod media_playlist;
 mod multivariant;
+mod signals;
 mod subtitles;

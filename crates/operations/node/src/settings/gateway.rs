@@ -16,6 +16,9 @@ pub struct GatewaySettings {
     pub takeover_delay_ms: u32,
     /// How long a segment waits for a missing one before it. Resuming after a hole takes this long.
     pub reorder_timeout_ms: u32,
+    /// The `fairplay_key_uri` of every track.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fairplay_key_uri: Option<String>,
 }
 
 impl Default for GatewaySettings {
@@ -26,6 +29,7 @@ impl Default for GatewaySettings {
             buffer_limit_mib: 256,
             takeover_delay_ms: 700,
             reorder_timeout_ms: 300,
+            fairplay_key_uri: None,
         }
     }
 }
@@ -45,6 +49,8 @@ impl GatewaySettings {
                 "gateway.{key}: is {value}, but must be from {minimum} to {maximum}"
             );
         }
-        Ok(())
+        (self.fairplay_key_uri.as_deref())
+            .map_or(Ok(()), livetier_timeline::validate_key_uri)
+            .map_err(|error| anyhow::anyhow!("gateway.fairplay_key_uri: {error}"))
     }
 }

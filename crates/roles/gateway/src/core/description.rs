@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use livetier_cmaf::{CaptionServices, InitSection};
 use livetier_ingest_client::derive::TrackSample;
-use livetier_timeline::{CaptionService, TrackDefinition, TrackKind, VideoRange};
+use livetier_timeline::{
+    CaptionService, InbandEventStream, TrackDefinition, TrackKind, VideoRange,
+};
 
-use super::cutter::Part;
+use super::{cutter::Part, signals::record_inband_events};
 use crate::declarations::{Declaration, parse_roles};
 
 /// Rates are measured between two key frames at least this far apart, as HLS does for the peak.
@@ -24,6 +26,8 @@ pub(crate) struct Describer {
     /// A description that this describer has made from less than one window. Its key frame
     /// overstates the rates, so the first complete window replaces it.
     provisional: Option<TrackDefinition>,
+    inband_events: Vec<InbandEventStream>,
+    pub fairplay_key_uri: Option<String>,
 }
 
 /// The measurements of the media that uses one initialization section.
@@ -49,6 +53,7 @@ impl Describer {
             return;
         }
         self.measured_until_us = Some(part.get_end_us());
+        record_inband_events(&mut self.inband_events, part);
         (self.measurement).take_if(|measurement| measurement.init != part.init);
         let measurement =
             (self.measurement).get_or_insert_with(|| Measurement::new(part.init.clone()));
@@ -74,7 +79,11 @@ impl Describer {
         let measurement = self.measurement.as_ref()?;
         let is_replaced = measurement.peaks.is_some() && stored == self.provisional.as_ref();
         let basis = stored.filter(|_| !is_replaced);
-        let description = measurement.describe_track(name, declaration, basis);
+        let description = TrackDefinition {
+            inband_events: self.inband_events.clone(),
+            fairplay_key_uri: self.fairplay_key_uri.clone(),
+            ..measurement.describe_track(name, declaration, basis)
+        };
         if measurement.peaks.is_none() && (stored.is_none() || stored == self.provisional.as_ref())
         {
             self.provisional = Some(description.clone());

@@ -16,6 +16,7 @@ mod named_runs;
 mod old_spool;
 mod request;
 mod runs;
+pub(crate) mod signals;
 mod sources;
 mod spool;
 mod state_file;

@@ -9,6 +9,7 @@ use livetier_sequencer::sources::Fingerprint;
 use super::{
     generations::Order,
     runs::{Runs, Version},
+    signals::find_invalid_event,
     sources::Sources,
     spool::{FragmentId, FragmentInfo, Media, WRITE_DELAY_US},
     types::{Context, RequestId},
@@ -398,6 +399,7 @@ impl Request {
             init: binding.init.clone(),
             fragment: Arc::new(fragment.shift_time(&binding.init, binding.shift_us)?),
         };
+        (target.reports).extend(find_invalid_event(&media.fragment, &media.init));
         let was_continuous = std::mem::take(&mut binding.is_continuous);
         let mut info = FragmentInfo {
             track: binding.track.clone(),

@@ -37,6 +37,7 @@ pub struct Settings {
     pub boot_clock: Option<BootClock>,
     pub source: SourceSettings,
     pub reorder_timeout_us: i64,
+    pub fairplay_key_uri: Option<String>,
     /// The stream takes no fragment while [`Usage::spool_bytes`] is at least this.
     pub spool_limit_bytes: usize,
 }

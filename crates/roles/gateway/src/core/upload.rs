@@ -14,6 +14,7 @@ use livetier_timeline::{InitId, MAX_PART_BYTES};
 use super::{
     cutter::{Cutter, Grid, Part, TARGET_MARGIN_US},
     description::Describer,
+    signals::append_signals,
     spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment},
     track::Track,
     types::{CallError, Context},
@@ -284,6 +285,7 @@ impl Uploader {
                 append.sections.push(part.init.bytes.clone());
             }
             self.describer.record_part(&part);
+            append_signals(append, &part, section);
             append.parts.push(description);
             upload.bodies.push(bytes);
         }
@@ -295,6 +297,7 @@ impl Uploader {
         self.sent_parts =
             Vec::from_iter((append.parts.iter()).map(|part| (part.start_us, part.last_sample)));
         let stored = Some(&status.description).filter(|_| !status.ranges.is_empty());
+        (self.describer.fairplay_key_uri).clone_from(&context.context.settings.fairplay_key_uri);
         append.description =
             (self.describer).update_description(context.track, context.declaration, stored);
         let attempt = Some((start_us, previous_end_us));

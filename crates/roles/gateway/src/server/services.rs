@@ -6,11 +6,10 @@ use bytes::Bytes;
 use livetier_ingest_client::{IngestClient, IngestError};
 use livetier_node::{ClusterAccess, Config, NodeContext, TokenScope};
 use livetier_sequencer::sources::{AppendRequest, SourceSettings, SourceStatus};
-use livetier_sequencer::text::TextUpload;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{clock::Clock, health::Health};
+use super::{clock::Clock, health::Health, text::Upload};
 use crate::core::{CallError, FailureReason, Settings, Usage};
 
 const RECONFIGURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,6 +61,7 @@ impl Services {
                 takeover_delay_ms: settings.takeover_delay_ms,
             },
             reorder_timeout_us: i64::from(settings.reorder_timeout_ms) * 1000,
+            fairplay_key_uri: settings.fairplay_key_uri.clone(),
             spool_limit_bytes: compute_spool_share(
                 (settings.spool_limit_mib as usize) << 20,
                 totals.usage.spool_bytes - own.usage.spool_bytes,
@@ -115,8 +115,11 @@ impl Services {
         })
     }
 
-    pub async fn put_text(&self, upload: &TextUpload) -> Result<(), IngestError> {
-        self.client.put_text(upload).await
+    pub async fn put_upload(&self, upload: &Upload) -> Result<(), IngestError> {
+        match upload {
+            Upload::Text(upload) => self.client.put_text(upload).await,
+            Upload::Events(upload) => self.client.put_events(upload).await,
+        }
     }
 
     /// Keeps the client's origins, authorities and token up to date with the configuration.

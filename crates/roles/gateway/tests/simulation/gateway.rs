@@ -59,6 +59,7 @@ impl Gateway {
                 window_s,
                 takeover_delay_ms: TAKEOVER_DELAY_MS,
             },
+            fairplay_key_uri: None,
             reorder_timeout_us: REORDER_TIMEOUT_US,
             spool_limit_bytes: usize::MAX,
         };

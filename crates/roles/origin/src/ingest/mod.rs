@@ -5,6 +5,7 @@ mod backlog;
 mod batch;
 mod body;
 mod error;
+mod events;
 mod excerpts;
 mod parts;
 mod recordings;
@@ -50,6 +51,11 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(
             "/v1/streams/{stream}/discontinuity",
             post(streams::insert_discontinuity),
+        )
+        .route("/v1/streams/{stream}/events", post(events::post_event))
+        .route(
+            "/v1/streams/{stream}/sources/events",
+            post(events::post_source_events),
         )
         .route("/v1/streams/{stream}/end", post(streams::end_stream))
         .route(

@@ -3,8 +3,8 @@
 use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, MAX_TRACKS, validate_name};
 
 use super::{
-    AppendRequest, GatewayReport, MAX_APPEND_PARTS, Recording, Source, SourcePart, StreamSources,
-    TrackAppend, recording::is_in_order,
+    AppendRequest, GatewayReport, MAX_APPEND_EVENTS, MAX_APPEND_PARTS, Recording, Source,
+    SourceEvent, SourcePart, StreamSources, TrackAppend, recording::is_in_order,
 };
 use crate::{MAX_STREAMS, Rejection, Sequencer, dates::DATE_RANGE_US, parts::validate_size};
 
@@ -70,6 +70,9 @@ impl Sequencer {
                     entry.arrival_index.insert(key);
                 }
             }
+        }
+        if is_stored {
+            entry.assign_events(request);
         }
         entry.record_report(request, is_complete, now_us, self.clock_ms);
         Ok(is_stored)
@@ -140,6 +143,9 @@ impl StreamSources {
             });
             source.tracks.insert(append.track.clone(), created);
         }
+        if let Some(source) = self.sources.get_mut(&request.source) {
+            source.insert_events(&append.events);
+        }
         true
     }
 
@@ -202,6 +208,20 @@ fn validate_append(append: &TrackAppend) -> Result<(), Rejection> {
         let description = "the initialization section's size in bytes";
         validate_size(description, bytes.len() as u64, MAX_INIT_BYTES as u64)?;
     }
+    check_count("keys of an append", append.keys.len(), append.parts.len())?;
+    for (_, key) in &append.keys {
+        check_count(
+            "bytes in a key's pssh boxes",
+            key.pssh.len(),
+            MAX_INIT_BYTES,
+        )?;
+    }
+    check_count(
+        "events of an append",
+        append.events.len(),
+        MAX_APPEND_EVENTS,
+    )?;
+    append.events.iter().try_for_each(SourceEvent::validate)?;
     append.parts.iter().try_for_each(validate_part)?;
     match (append.parts.array_windows()).find(|[earlier, later]| !is_in_order(earlier, later)) {
         Some([_, later]) => Err(Rejection::Invalid(format!(
@@ -246,7 +266,7 @@ pub(super) fn validate_time(field: &str, time_us: i64) -> Result<(), Rejection> 
     )))
 }
 
-fn check_count(items: &str, count: usize, maximum: usize) -> Result<(), Rejection> {
+pub(super) fn check_count(items: &str, count: usize, maximum: usize) -> Result<(), Rejection> {
     if count <= maximum {
         return Ok(());
     }

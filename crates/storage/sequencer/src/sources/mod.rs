@@ -9,6 +9,9 @@ mod alignment;
 mod append;
 mod clock;
 mod continuation;
+mod event_tracks;
+mod events;
+mod keys;
 mod plan;
 mod planner;
 mod protocol;
@@ -20,6 +23,8 @@ mod retention;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use clock::{ClusterClock, LocalTime, OriginClock};
+pub use event_tracks::EventUpload;
+pub use events::{MAX_APPEND_EVENTS, SourceEvent};
 use livetier_timeline::{Checksum, InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
 pub use planner::{Backlog, PlannerInput, plan_stream};
@@ -63,6 +68,8 @@ struct StreamSources {
     /// The `indexed_at_us` and the identifier of each source that may be published.
     arrival_index: BTreeSet<(i64, String)>,
     gateways: BTreeMap<String, GatewayReport>,
+    #[serde(skip_serializing_if = "event_tracks::UnassignedEvents::is_empty")]
+    unassigned_events: event_tracks::UnassignedEvents,
     /// The times of the last request before the latest outage, and of the first after it.
     unreachable_at_us: i64,
     reachable_at_us: i64,
@@ -251,6 +258,10 @@ impl Sequencer {
                 }
                 Ok(Outcome::Unchanged)
             }
+            SourceCommand::AddEvents {
+                upload,
+                received_at_us,
+            } => self.record_event_upload(upload, *received_at_us),
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
     }

@@ -3,7 +3,7 @@
 use livetier_timeline::{Epoch, StreamDefinition, TrackDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::{AppendRequest, StreamLimits};
+use super::{AppendRequest, EventUpload, StreamLimits};
 
 /// The payload of [`crate::Command::Source`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,11 @@ pub enum SourceCommand {
         wall_us: Option<i64>,
     },
     Plan(Plan),
+    AddEvents {
+        upload: EventUpload,
+        /// The proposer's cluster clock.
+        received_at_us: i64,
+    },
 }
 
 /// Actions on one stream, which apply in order. One that would be unsafe is skipped.

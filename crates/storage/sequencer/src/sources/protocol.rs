@@ -6,8 +6,10 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use livetier_encoding::is_default;
-use livetier_timeline::{Checksum, InitId, TrackDefinition};
+use livetier_timeline::{Checksum, InitId, MediaKey, TrackDefinition};
 use serde::{Deserialize, Serialize};
+
+use super::SourceEvent;
 
 /// The largest number of parts in one [`AppendRequest`].
 pub const MAX_APPEND_PARTS: usize = 256;
@@ -70,6 +72,12 @@ pub struct TrackAppend {
     pub previous_sample: Option<Fingerprint>,
     /// In decode order.
     pub parts: Vec<SourcePart>,
+    /// The `start_us` and the key of the first encrypted part, and of each that has another key.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<(i64, MediaKey)>,
+    /// The events in the `emsg` boxes of `parts`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<SourceEvent>,
     /// The decode time of the oldest sample that the sender still holds. It selects
     /// [`TrackStatus::ranges`] and [`TrackStatus::fingerprints`], and has no other effect.
     pub pending_from_us: Option<i64>,

@@ -146,6 +146,7 @@ impl Publisher<'_, '_> {
         part: SourcePart,
         msn: Option<u64>,
     ) -> Result<(), Rejection> {
+        self.publish_events(part.start_us);
         let header =
             (msn.map(|msn| self.begin_segment(track, &source_track, &part, msn))).transpose()?;
         let open = (self.editor.get_track(track).get_open_segment()).filter(|_| header.is_none());
@@ -198,6 +199,7 @@ impl Publisher<'_, '_> {
         }
         let init = self.editor.add_init(track, section.clone())?;
         self.editor.pad_track(track, msn);
+        self.publish_key((track, source_track), part, msn);
         self.move_anchor(track, part, msn);
         let grid = self.get_grid();
         let video = (grid

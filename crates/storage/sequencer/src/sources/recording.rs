@@ -9,7 +9,10 @@ use bytes::Bytes;
 use livetier_timeline::{InitId, PagedDeque, TrackDefinition, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::{Fingerprint, SourcePart, SourceSettings, TrackAppend, TrackStatus};
+use super::{
+    Fingerprint, SourceEvent, SourcePart, SourceSettings, TrackAppend, TrackStatus,
+    keys::RecordedKeys,
+};
 
 /// Two decode times within this distance are equal but for rounding.
 pub(super) const ROUNDING_TOLERANCE_US: i64 = 1000;
@@ -36,6 +39,9 @@ pub struct Source {
     /// The latest arrival of any part.
     pub(super) indexed_at_us: i64,
     pub tracks: BTreeMap<String, Recording>,
+    /// The events that have not been published.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) events: Vec<SourceEvent>,
 }
 
 /// One track of a [`Source`].
@@ -58,6 +64,8 @@ pub struct Recording {
     removed_holes_us: VecDeque<Range<i64>>,
     /// Oldest first.
     expiry_steps: VecDeque<ExpiryStep>,
+    #[serde(skip_serializing_if = "livetier_encoding::is_default")]
+    pub(super) keys: RecordedKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,6 +184,7 @@ impl Recording {
                 });
             section.end_us = section.end_us.max(part.end_us);
         }
+        self.keys.insert_keys(append);
         let end_us = later_parts.last().unwrap_or(last).end_us;
         let steps = &mut self.expiry_steps;
         while (steps.pop_back_if(|step| step.end_us >= first.end_us)).is_some() {}
@@ -218,6 +227,7 @@ impl Recording {
             let first_us = self.parts.front().map_or(i64::MAX, |part| part.start_us);
             self.range_starts_us = self.range_starts_us.split_off(&first_us);
             self.missing_samples = self.missing_samples.split_off(&first_us);
+            self.keys.remove_keys_before(first_us);
             // A paused encoder continues with the newest section.
             let newest = self.last_removed.map(|part| part.section);
             (self.sections)

@@ -35,6 +35,8 @@ pub struct Fixture {
     pub upload_interval_us: Option<(&'static str, i64)>,
     /// Changes each plan, whose rejection is then no failure.
     pub plan_editor: Option<PlanEditor>,
+    /// Adds to the append of each upload.
+    pub append_editor: Option<fn(&Upload, &mut TrackAppend)>,
     pub uploads: BTreeMap<Checksum, Upload>,
     /// The times at which the first track has grown.
     pub publication_times_us: Vec<i64>,
@@ -134,14 +136,12 @@ impl Fixture {
             started_at_us: ORIGIN_US + encoder.start_us,
             continues_stream: encoder.continues_stream,
             tracks: vec![TrackAppend {
-                include_part: false,
                 track: upload.description.name.clone(),
                 description: Some(upload.description.clone()),
                 sections: vec![upload.section.clone()],
                 pending_from_us: Some(part.start_us),
                 parts: vec![part],
-                previous_end_us: None,
-                previous_sample: None,
+                ..TrackAppend::default()
             }],
             ..self.create_request(encoder.gateway, encoder.id)
         };
@@ -153,6 +153,9 @@ impl Fixture {
         request.tracks[0].previous_end_us = range
             .filter(|range| range.start <= part.start_us)
             .map(|range| range.end);
+        if let Some(edit_append) = self.append_editor {
+            edit_append(upload, &mut request.tracks[0]);
+        }
         self.send_request(request)
     }
 

@@ -9,5 +9,6 @@ mod operators;
 mod random;
 mod recordings;
 mod segments;
+mod signals;
 mod subtitles;
 mod switches;

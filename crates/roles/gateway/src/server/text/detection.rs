@@ -1,7 +1,7 @@
-//! Tells subtitles from audio and video, by a request's path and the start of its body.
+//! Tells subtitles and event tracks from audio and video, by a request's path and the start of its body.
 
 use bytes::{Bytes, BytesMut};
-use livetier_cmaf::{Item, MAX_INIT_BYTES, Splitter, is_text_section};
+use livetier_cmaf::{Item, MAX_INIT_BYTES, Splitter, is_event_section, is_text_section};
 use livetier_subtitles::is_webvtt_file;
 
 use super::{TextRegistry, upload::TextRequest};
@@ -75,7 +75,9 @@ impl<'a> Detector<'a> {
         }
         match self.splitter.poll_item() {
             Ok(None) if is_unfinished => None,
-            Ok(Some(Item::Init(bytes))) if is_text_section(&bytes) => Some(true),
+            Ok(Some(Item::Init(bytes))) if is_text_section(&bytes) || is_event_section(&bytes) => {
+                Some(true)
+            }
             // An encoder that numbers its tracks can give audio or video the former name of a text track.
             _ => {
                 outbox.inspect(|outbox| outbox.forget_section(run, file));

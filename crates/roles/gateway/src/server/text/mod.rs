@@ -1,7 +1,8 @@
-//! Subtitles. A request that brings them leaves the stream's core before that has seen a byte of it, so
-//! no rule for runs, holes or silent tracks applies to a text track.
+//! Subtitles and event tracks. A request that brings them leaves the stream's core before that has seen a byte of it, so
+//! no rule for runs, holes or silent tracks applies to such a track.
 
 mod detection;
+mod events;
 mod outbox;
 mod upload;
 
@@ -9,6 +10,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 pub(crate) use detection::{Detection, Detector};
 use livetier_timeline::validate_name;
+pub(crate) use outbox::Upload;
 use parking_lot::Mutex;
 pub(crate) use upload::{TextRequest, receive_text};
 

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use livetier_cmaf::InitSection;
 use livetier_ingest_client::IngestError;
-use livetier_sequencer::text::TextUpload;
+use livetier_sequencer::{sources::EventUpload, text::TextUpload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,14 @@ struct StoredSection {
 struct StoredUpload {
     /// On the wall clock, because the process may restart.
     received_at_us: i64,
-    upload: TextUpload,
+    upload: Upload,
+}
+
+/// One request to the origins.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Upload {
+    Text(Box<TextUpload>),
+    Events(EventUpload),
 }
 
 impl Outbox {
@@ -167,7 +174,7 @@ impl Outbox {
     }
 
     /// Returns once the origins hold `upload`, or it is on disk.
-    pub async fn send_upload(self: &Arc<Self>, upload: TextUpload) -> Result<(), Failure> {
+    pub async fn send_upload(self: &Arc<Self>, upload: Upload) -> Result<(), Failure> {
         let received_at_us = self.services.clock.get_time().wall_us;
         let has_backlog = {
             let mut state = self.state.lock();
@@ -241,8 +248,11 @@ impl Outbox {
 
     async fn repeat_upload(&self, mut stored: StoredUpload) -> Result<(), Failure> {
         loop {
-            stored.upload.age_us =
-                (self.services.clock.get_time().wall_us - stored.received_at_us).max(0);
+            let age_us = match &mut stored.upload {
+                Upload::Text(upload) => &mut upload.age_us,
+                Upload::Events(upload) => &mut upload.age_us,
+            };
+            *age_us = (self.services.clock.get_time().wall_us - stored.received_at_us).max(0);
             match self.call_origins(&stored.upload).await {
                 Some(result) => return result,
                 None => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -251,8 +261,8 @@ impl Outbox {
     }
 
     /// Returns `None` if the upload may succeed later.
-    async fn call_origins(&self, upload: &TextUpload) -> Option<Result<(), Failure>> {
-        match self.services.put_text(upload).await {
+    async fn call_origins(&self, upload: &Upload) -> Option<Result<(), Failure>> {
+        match self.services.put_upload(upload).await {
             Ok(()) => Some(Ok(())),
             Err(IngestError::Rejected {
                 status: 400 | 413,

@@ -4,15 +4,22 @@ use std::sync::Arc;
 
 use axum::{extract::Query, http::Uri};
 use bytes::Bytes;
-use livetier_cmaf::{InitSection, Item, Splitter};
-use livetier_sequencer::text::{CueClock, TextExtent, TextSender, TextUpload};
+use livetier_cmaf::{InitSection, Item, Splitter, is_event_section};
+use livetier_sequencer::{
+    sources::EventUpload,
+    text::{CueClock, TextExtent, TextSender, TextUpload},
+};
 use livetier_subtitles::{
     MAX_FILE_BYTES, TextError, TextInput, parse_webvtt_file, read_fragment, read_section,
 };
 use livetier_timeline::{Role, TrackDefinition, TrackKind};
 use serde::Deserialize;
 
-use super::{TextRegistry, outbox::Outbox};
+use super::{
+    TextRegistry,
+    events::forward_events,
+    outbox::{Outbox, Upload},
+};
 use crate::{
     core::{Failure, FailureReason},
     declarations::parse_roles,
@@ -44,6 +51,7 @@ struct TextQuery {
 struct Forwarder<'a> {
     outbox: Arc<Outbox>,
     stream: &'a str,
+    gateway: &'a str,
     sender: TextSender,
     query: TextQuery,
 }
@@ -61,6 +69,7 @@ pub(crate) async fn receive_text(
     let forwarder = Forwarder {
         outbox: registry.open_outbox(request.stream)?,
         stream: request.stream,
+        gateway: &registry.services.context.node().name,
         sender: match run {
             Some(run) => TextSender::Run(run.into()),
             None => TextSender::Gateway(registry.services.context.node().name.clone()),
@@ -117,6 +126,20 @@ impl Forwarder<'_> {
         let (name, init) = section
             .as_ref()
             .ok_or_else(|| paths::describe_unknown_track(file, &[]))?;
+        if is_event_section(&init.bytes) {
+            let Item::Fragment(bytes) = &item else {
+                return Ok(());
+            };
+            check_size(bytes.len())?;
+            let upload = EventUpload {
+                stream: self.stream.into(),
+                gateway: self.gateway.into(),
+                run: run.map(String::from),
+                events: Vec::new(),
+                age_us: 0,
+            };
+            return forward_events(&self.outbox, upload, bytes, init).await;
+        }
         let mut input = read_section(init)?;
         if let Item::Fragment(bytes) = &item {
             check_size(bytes.len())?;
@@ -160,7 +183,7 @@ impl Forwarder<'_> {
             age_us: 0,
         };
         upload.validate().map_err(describe_invalid)?;
-        self.outbox.send_upload(upload).await
+        self.outbox.send_upload(Upload::Text(upload.into())).await
     }
 }
 

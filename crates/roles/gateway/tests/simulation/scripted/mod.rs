@@ -189,6 +189,7 @@ fn load_stream(disk: &TestDisk, time: Time) -> Stream {
             time_us: 0,
         }),
         source: SourceSettings::default(),
+        fairplay_key_uri: None,
         reorder_timeout_us: 300_000,
         spool_limit_bytes: usize::MAX,
     };

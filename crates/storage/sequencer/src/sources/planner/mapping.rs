@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use livetier_timeline::{
-    MAX_NAME_LENGTH, MAX_TRACKS, Role, Stream, TrackDefinition, TrackId, TrackKind,
+    MAX_INBAND_EVENT_STREAMS, MAX_NAME_LENGTH, MAX_TRACKS, Role, Stream, TrackDefinition, TrackId,
+    TrackKind,
 };
 
 use super::{Decision, Planner};
@@ -260,10 +261,17 @@ impl Planner<'_> {
         new.captions.extend(captions.into_iter().filter(|service| {
             (old.captions.iter()).all(|other| other.instream_id != service.instream_id)
         }));
+        let streams = std::mem::replace(&mut new.inband_events, old.inband_events.clone());
+        (new.inband_events).extend(
+            streams
+                .into_iter()
+                .filter(|stream| !old.inband_events.contains(stream)),
+        );
+        new.inband_events.truncate(MAX_INBAND_EVENT_STREAMS);
         let duration_us = recording.parts.back()?.end_us - recording.parts.front()?.start_us;
         let is_replaced = match differs_only_in_measurements(old, &new) {
             true => {
-                old.label != new.label
+                (&old.label, &old.inband_events) != (&new.label, &new.inband_events)
                     || (duration_us >= MIN_MEASUREMENT_US && has_other_rates(old, &new))
             }
             false => (self.stream.superseded_tracks.len() as u64) < MAX_SUPERSEDED_TRACKS,

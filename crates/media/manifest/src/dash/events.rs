@@ -1,0 +1,110 @@
+//! Timed events as the event streams of a period, and the declaration of in-band events.
+
+use base64::{display::Base64Display, engine::general_purpose::STANDARD};
+use livetier_timeline::{Event, TrackDefinition};
+
+use super::periods::Period;
+use crate::{StreamListing, format::XmlText};
+
+/// SCTE 214-1.
+const SCTE35_SCHEME: &str = "urn:scte:scte35:2014:xml+bin";
+const SCTE35_NAMESPACE: &str = "http://www.scte.org/schemas/35/2016";
+/// The content of each event is a JSON object with `id`, and any `asset_list`.
+const JSON_SCHEME: &str = "urn:livetier:event";
+
+/// Writes the events of `periods[index]`: those that start after the previous period, and before its own
+/// end. The last period of a live stream has no end.
+pub(super) fn write_event_streams(
+    text: &mut String,
+    stream: &StreamListing,
+    periods: &[Period],
+    index: usize,
+) {
+    if stream.events.is_empty() {
+        return;
+    }
+    let period = &periods[index];
+    let get_end_us =
+        |period: &Period| period.first.date_us + period.omitted_us + period.duration_us;
+    let start_us = periods[..index]
+        .last()
+        .map_or(period.first.date_us, get_end_us);
+    let end_us = match stream.ended || index + 1 < periods.len() {
+        true => get_end_us(period),
+        false => i64::MAX,
+    };
+    let first_entries =
+        (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
+    let window_start_us = first_entries.map(|entry| entry.header.date_us).min();
+    let origin_us = period.first.date_us + period.omitted_us;
+    let events = stream.events.iter().filter(|listed| {
+        (start_us..end_us).contains(&listed.event.date_us)
+            && Some(listed.event.end_date_us()) >= window_start_us
+            && (stream.definition.media_track_ids())
+                .any(|track| stream.is_event_listed(listed, track))
+    });
+    let mut events = Vec::from_iter(events.map(|listed| &*listed.event));
+    events.sort_by_key(|event| event.date_us);
+    let scte35_events = events.iter().filter_map(|&event| {
+        let section = Base64Display::new(&event.content.scte35.as_ref()?.section, &STANDARD);
+        let signal =
+            format!("<Signal xmlns=\"{SCTE35_NAMESPACE}\"><Binary>{section}</Binary></Signal>");
+        Some((event, signal))
+    });
+    write_event_stream(text, SCTE35_SCHEME, scte35_events, origin_us);
+    let json_events = (events.iter())
+        .filter(|event| event.content.scte35.is_none() || event.content.asset_list.is_some())
+        .map(|&event| {
+            let mut json = serde_json::json!({"id": event.id});
+            if let Some(url) = &event.content.asset_list {
+                json["asset_list"] = url.as_str().into();
+            }
+            // dash.js does not decode `&quot;`, and element content needs no such escape.
+            (event, json.to_string().replace('&', "\\u0026"))
+        });
+    write_event_stream(text, JSON_SCHEME, json_events, origin_us);
+}
+
+/// Declares the `emsg` boxes of `track`. DASH players read no others.
+pub(super) fn write_inband_event_streams(text: &mut String, track: &TrackDefinition) {
+    for stream in &track.inband_events {
+        let scheme = XmlText(&stream.scheme);
+        append!(text, "    <InbandEventStream schemeIdUri=\"{scheme}\"");
+        if !stream.value.is_empty() {
+            append!(text, " value=\"{}\"", XmlText(&stream.value));
+        }
+        text.push_str("/>\n");
+    }
+}
+
+/// `events` yields each event with the XML of its content. One that precedes its period, as in an
+/// encoder's outage, gets the time 0 and its remaining duration.
+fn write_event_stream<'a>(
+    text: &mut String,
+    scheme: &str,
+    events: impl Iterator<Item = (&'a Event, String)>,
+    origin_us: i64,
+) {
+    let mut events = events.peekable();
+    if events.peek().is_none() {
+        return;
+    }
+    append!(
+        text,
+        "  <EventStream schemeIdUri=\"{scheme}\" timescale=\"1000000\">\n"
+    );
+    for (event, content) in events {
+        let [start_us, end_us] =
+            [event.date_us, event.end_date_us()].map(|date_us| (date_us - origin_us).max(0));
+        append!(
+            text,
+            "   <Event id=\"{}\" presentationTime=\"{start_us}\"",
+            event.number
+        );
+        if event.content.duration_us.is_some() {
+            append!(text, " duration=\"{}\"", end_us - start_us);
+        }
+        append!(text, ">{content}</Event>\n");
+    }
+    text.push_str("  </EventStream>\n");
+}
