@@ -7,7 +7,7 @@ use livetier_timeline::{
 
 use super::{
     feed::{ActiveFeed, SegmentTimes},
-    schedule::{Schedule, Slot},
+    schedule::{LogTime, Schedule, Slot},
 };
 use crate::editor::StreamEditor;
 
@@ -38,8 +38,8 @@ enum Step {
 }
 
 impl Follower<'_, '_> {
-    /// Publishes the segments before `end_msn`. Without the cluster time `now_us`, nothing waits.
-    pub fn publish_parts(&mut self, end_msn: u64, now_us: Option<i64>) {
+    /// Publishes the segments before `end_msn`. Without `time`, nothing waits.
+    pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) {
         for _ in 0..MAX_PARTS_PER_COMMAND {
             match self.find_next_step(end_msn) {
                 None => return,
@@ -47,8 +47,7 @@ impl Follower<'_, '_> {
                     (self.editor).emit_change(self.track, TrackChange::SegmentClosed)
                 }
                 Some(Step::Append(slot, header, is_last)) => {
-                    if now_us
-                        .is_some_and(|now_us| self.schedule.should_wait(&slot, &self.feeds, now_us))
+                    if time.is_some_and(|time| self.schedule.should_wait(&slot, &self.feeds, time))
                     {
                         return;
                     }

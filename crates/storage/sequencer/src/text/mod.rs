@@ -23,7 +23,7 @@ use self::{
     follower::{
         Follower, create_header, find_reference, get_segment_duration_us, get_segment_times,
     },
-    schedule::{MAX_DELAY_US, Schedule},
+    schedule::{LogTime, MAX_DELAY_US, Schedule},
 };
 use crate::{
     Command, Conflict, MAX_STREAMS, Outcome, Rejection, Sequencer,
@@ -186,12 +186,15 @@ impl Sequencer {
         let timelines = self.list_timelines(name, &owner, &text);
         (self.edit_epoch(epoch, records)).describe_text_tracks(&text, &timelines);
         let definition = self.edit_epoch(epoch, records).stream().definition.clone();
-        let now_us = may_wait.then(|| self.get_cluster_time_us());
+        let time = may_wait.then(|| LogTime {
+            now_us: self.get_cluster_time_us(),
+            is_exact: owner.source.is_some(),
+        });
         for track in definition.text_track_ids() {
             let (previous, mut schedule) = (text.tracks.remove(&track))
                 .unwrap_or_else(|| (owner.clone(), Schedule::default()));
             let mut follow_video =
-                |sequencer: &mut Self, schedule: &mut Schedule, owner: &Owner, end_msn, now_us| {
+                |sequencer: &mut Self, schedule: &mut Schedule, owner: &Owner, end_msn, time| {
                     let timelines = sequencer.list_timelines(name, owner, &text);
                     let mut follower = Follower {
                         editor: &mut sequencer.edit_epoch(epoch, records),
@@ -199,7 +202,7 @@ impl Sequencer {
                         schedule,
                         feeds: select_feeds(&mut text, &definition, track, &timelines),
                     };
-                    follower.publish_parts(end_msn, now_us);
+                    follower.publish_parts(end_msn, time);
                 };
             if previous.term != owner.term {
                 let end_msn = self.streams[&epoch].lease.first_msn.unwrap_or(0);
@@ -208,7 +211,7 @@ impl Sequencer {
             } else if previous != owner {
                 schedule.change_sender();
             }
-            follow_video(self, &mut schedule, &owner, u64::MAX, now_us);
+            follow_video(self, &mut schedule, &owner, u64::MAX, time);
             text.tracks.insert(track, (owner.clone(), schedule));
         }
         self.text.0.insert(name.into(), text);

@@ -14,6 +14,8 @@ use super::feed::{ActiveFeed, PendingCue, SegmentTimes, count_cue_bytes};
 pub(super) const MAX_DELAY_US: i64 = 30_000_000;
 /// How long a part waits for its text. Shaka stalls if the text trails the video by a segment.
 const WAIT_TIMEOUT_US: i64 = 300_000;
+/// Without appends, the leader renews the log's time at this interval.
+const MAX_LOG_TIME_AGE_US: i64 = 400_000;
 /// A sender's segments end within this distance of the video's.
 const BOUNDARY_TOLERANCE_US: i64 = 100_000;
 /// A delayed cue delays the next one by at most this much more than that is late itself.
@@ -40,6 +42,14 @@ pub(super) struct Schedule {
     waiting: Option<(i64, i64)>,
 }
 
+/// The cluster time in the log.
+#[derive(Clone, Copy)]
+pub(super) struct LogTime {
+    pub now_us: i64,
+    /// A source's parts bring their time, and a direct writer's do not.
+    pub is_exact: bool,
+}
+
 /// The next part of a text track.
 pub(super) struct Slot {
     pub segment: SegmentTimes,
@@ -61,8 +71,8 @@ impl Schedule {
         self.published_us = None;
     }
 
-    /// Whether `slot` waits for further cues at the cluster time `now_us`.
-    pub fn should_wait(&mut self, slot: &Slot, feeds: &[ActiveFeed], now_us: i64) -> bool {
+    /// Whether `slot` waits for further cues at `time`.
+    pub fn should_wait(&mut self, slot: &Slot, feeds: &[ActiveFeed], time: LogTime) -> bool {
         let coverage = (feeds.iter())
             .filter_map(|active| {
                 let coverage = active.feed.coverage?;
@@ -91,8 +101,16 @@ impl Schedule {
         }
         self.waiting
             .take_if(|(start_us, _)| *start_us != slot.range_us.start);
-        let (_, since_us) = *self.waiting.get_or_insert((slot.range_us.start, now_us));
-        now_us - since_us < WAIT_TIMEOUT_US
+        let (_, since_us) = *self
+            .waiting
+            .get_or_insert((slot.range_us.start, time.now_us));
+        time.now_us - since_us
+            < WAIT_TIMEOUT_US
+                + if time.is_exact {
+                    0
+                } else {
+                    MAX_LOG_TIME_AGE_US
+                }
     }
 
     /// Takes the cues of `slot` from `feeds`, and returns those that its segment lacks. `segment_cues`

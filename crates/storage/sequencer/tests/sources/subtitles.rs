@@ -1,10 +1,13 @@
 //! Text tracks beside the runs of encoders.
 
 use livetier_sequencer::{
-    Command, Outcome, Rejection, Sequencer,
+    Command, Outcome, PartUpload, Rejection, Sequencer,
+    sources::SourceCommand,
     text::{CueClock, TextExtent, TextSender, TextUpload},
 };
-use livetier_timeline::{Cue, Segment, TrackDefinition, TrackKind};
+use livetier_timeline::{
+    Checksum, Cue, Epoch, Part, Position, Segment, TrackDefinition, TrackKind,
+};
 
 use crate::{
     encoder::{Encoder, SECOND, create_encoder},
@@ -375,4 +378,75 @@ fn late_captions_begin_a_period_and_lose_no_media() {
     );
     assert_eq!(fixture.count_unpublished(), 0);
     assert!((fixture.get_stream().superseded_tracks.iter()).all(|earlier| earlier.end_msn == 3));
+}
+
+#[test]
+fn renewal_of_the_log_time_does_not_end_the_wait_beside_a_direct_writer() {
+    let mut fixture = Fixture::default();
+    let mut upload = create_upload("", &[], TextExtent::Until(0));
+    upload.sender = TextSender::default();
+    let definition = serde_json::json!({"target_duration_s": 2, "part_target_s": 2, "tracks": [
+        {"name": "v0", "kind": "video", "bandwidth": 1000, "codecs": "avc1"}, upload.track]});
+    let (stream, track, writer) = (String::from(STREAM), String::from("v0"), String::new());
+    let advance_clock = |now_us| {
+        Command::Source(
+            SourceCommand::AdvanceClock {
+                now_us,
+                wall_us: None,
+            }
+            .into(),
+        )
+    };
+    let part = PartUpload {
+        position: Position::default(),
+        part: Part {
+            duration_us: 2_000_000,
+            length: 1,
+            checksum: Checksum([0; 16]),
+            independent: true,
+            last: true,
+        },
+        writer: writer.clone(),
+        date_us: None,
+        decode_time_us: Some(0),
+        received_at_us: ORIGIN_US,
+    };
+    for command in [
+        advance_clock(ORIGIN_US),
+        Command::CreateStream {
+            stream: stream.clone(),
+            definition: serde_json::from_value(definition).unwrap(),
+            epoch: Epoch(1),
+        },
+        Command::PutInit {
+            stream: stream.clone(),
+            track: track.clone(),
+            writer,
+            bytes: "init".into(),
+        },
+        Command::PutText {
+            upload: upload.clone().into(),
+            received_at_us: ORIGIN_US,
+        },
+        Command::PutPart {
+            stream,
+            track,
+            upload: part,
+        },
+        advance_clock(ORIGIN_US + 450_000),
+        Command::Tick { elapsed_ms: 500 },
+    ] {
+        fixture.apply(command).unwrap();
+    }
+    let cues = create_upload("", &[(0, 1500, "punctual")], TextExtent::Unknown).cues;
+    send_text(
+        &mut fixture,
+        TextUpload {
+            cues,
+            extent: TextExtent::Until(2 * SECOND),
+            ..upload
+        },
+    )
+    .unwrap();
+    assert_eq!(describe_cues(&fixture), "punctual@0-15");
 }
