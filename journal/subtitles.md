@@ -43,6 +43,7 @@ a segment would no longer have its parts' content, and the schedule would exist 
 |---|---|
 | hls.js times a blocking reload out after 0.8 target durations, counts the timeouts of all playlists together, and treats the third as fatal. With subtitles selected, an encoder's restart of 2 s stopped it for good (`audioTrackLoadTimeOut`). | An edge answers a held reload of a text track after three quarters of that time, with the current playlist. This breaks the letter of the blocking reload, for text only. |
 | With WebVTT and IMSC in one group, Shaka parsed IMSC as WebVTT, raised error 2000 and stopped. hls.js takes every rendition for IMSC if the variant's `CODECS` names it. | The variant names IMSC only if all text is IMSC. Otherwise the rendition has a `CODECS` attribute, which Shaka reads. |
+| With steering, Shaka requested the multivariant playlist in place of the subtitles, because it takes no pathway from `SUBTITLES`. | The rendition has a `PATHWAY-ID` attribute, which Shaka reads. |
 | By its source, hls.js drops a cue whose identifier it has seen, and takes each `mdat` box for one IMSC document. | Identifiers are dropped, and each document gets its own fragment. |
 | dash.js does not load a track that joins a period later. | A period lists its text with the video's segment timeline, and the edge holds the request. |
 
@@ -56,3 +57,5 @@ instead proposes a discontinuity with unchanged dates, which needs no new record
 
 dash.js adds the difference between that element's wall clock and the presentation time to its latency target. The manifest's
 `UTCTiming` is the stream's own clock, on which the difference is 0. The HLS program date, which can be shifted, would have been wrong here.
+DASH-IF also asks for a copy of `UTCTiming` inside the element. Its URL has the viewer's token, while all viewers share a rendered
+period, and a copy without the token got 403 in the edge's tests. So the element has none.

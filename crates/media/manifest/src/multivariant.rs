@@ -126,6 +126,10 @@ impl<'a> VariantWriter<'a> {
             let group_id = pathway.format_group_id(SUBTITLE_GROUP_ID);
             append!(text, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"{group_id}\"");
             self.subtitles.write_attributes(text, index);
+            // The attribute is not standard here. Without it, Shaka finds no pathway for subtitles.
+            if let Some(id) = pathway.id {
+                append!(text, ",PATHWAY-ID=\"{id}\"");
+            }
             self.write_rendition_uri(text, track, pathway);
         }
         for (index, caption) in self.captions.iter().enumerate() {

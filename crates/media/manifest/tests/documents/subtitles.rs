@@ -1,6 +1,6 @@
 //! Text tracks and labels in both formats.
 
-use livetier_manifest::{Delivery, Span, StreamListing, render_multivariant_playlist};
+use livetier_manifest::{Delivery, Pathway, Span, StreamListing, render_multivariant_playlist};
 use serde_json::{Value, json};
 
 use crate::{
@@ -61,6 +61,25 @@ fn renditions_declare_their_formats_and_roles() {
             r#"role:2011" value="subtitle""#,
             r#"role:2011" value="caption""#,
             r#"role:2011" value="forced-subtitle""#,
+        ],
+    );
+}
+
+#[test]
+fn steered_rendition_names_its_pathway() {
+    let listing = create_listing(&["t0", "v0", "a0"], &[describe_text("wvtt", json!({}))]);
+    let delivery = Delivery::Steered {
+        server_uri: "steering.json".into(),
+        pathways: Vec::from(["a", "b"].map(|id| Pathway {
+            id: id.into(),
+            base_url: format!("https://{id}.example/"),
+        })),
+    };
+    assert_contains(
+        &render_multivariant_playlist(&listing, Span::Dvr, &delivery),
+        &[
+            r#"PATHWAY-ID="b",STABLE-RENDITION-ID="t0",URI="https://b.example/"#,
+            r#"SUBTITLES="subtitles-b""#,
         ],
     );
 }

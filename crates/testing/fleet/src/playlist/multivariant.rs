@@ -8,7 +8,7 @@ use super::{Attributes, parse_lines};
 use crate::site::{Resolver, Resource, Site};
 
 const AUDIO_CODECS: [&str; 6] = ["mp4a", "ac-3", "ec-3", "ac-4", "opus", "flac"];
-const PATHWAY_ATTRIBUTES: [&str; 3] = ["GROUP-ID", "STABLE-RENDITION-ID", "URI"];
+const PATHWAY_ATTRIBUTES: [&str; 4] = ["GROUP-ID", "PATHWAY-ID", "STABLE-RENDITION-ID", "URI"];
 
 /// The pathways and variants of a stream. Both are empty if the text was a media playlist.
 #[derive(Default)]
