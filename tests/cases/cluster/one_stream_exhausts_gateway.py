@@ -3,16 +3,19 @@
 Promise: SE-6 (a `--stream` token acts only on that stream). EN-13 documents the statuses, but not that another stream can cause them.
 Trigger: all nodes are healthy. With `resource=spool`, ffmpeg sends a clip without `-re`, and `spool_limit_mib` is 64.
 With `resource=buffer` and default settings, 17 uploads stall within a fragment of almost 16 MiB.
-Expected: every segment of the other stream gets 200 and is published.
+Expected: every segment of the other stream gets 200, and is published within 2 s while the first one sends.
 --control: ffmpeg has `-re`, or the uploads stall after 1 MiB.
 """
 
 import asyncio
+import json
 
+from audit_support import get_time
 from gateway_support import *
 from spoolleads_support import *
 
 RESOURCE = get_option("resource", "spool")
+MAX_DELAY_S = 2
 
 
 async def send_incomplete_fragment(cluster, token: str, segment: int) -> None:
@@ -80,6 +83,19 @@ async def start_other_encoder(cluster, token: str) -> list[asyncio.Task]:
     return []
 
 
+async def measure_max_delay(cluster, start_time: float, end_time: float) -> float:
+    """Returns the longest time by which the origins trail an encoder that began at `start_time`."""
+    max_delay_s = 0.0
+    while (request_time := get_time()) < end_time:
+        response = await cluster.send_to_origin("/v1/streams/final")
+        if response.status == 200:
+            tracks = json.loads(response.body)["tracks"]
+            published_s = min(2 * track["next_msn"] + track["next_part"] / 3 for track in tracks)
+            max_delay_s = max(max_delay_s, request_time - start_time - published_s)
+        await asyncio.sleep(0.5)
+    return max_delay_s
+
+
 async def run_scenario(cluster) -> None:
     token = (await create_stream_token(cluster, "other"))["token"]
     subprocess.run(
@@ -109,9 +125,13 @@ async def run_scenario(cluster) -> None:
     )
     encoder = ScriptedEncoder(cluster, payload_bytes=100_000)
     await encoder.send_inits()
-    task = asyncio.create_task(encoder.send_segments(range(13)))
+    start_time, task = get_time(), asyncio.create_task(encoder.send_segments(range(13)))
     await asyncio.sleep(6)
     other_tasks = await start_other_encoder(cluster, token)
+    delay_s = await measure_max_delay(cluster, start_time, start_time + 25)
+    log_event(f"the other stream trails by at most {delay_s:.1f} s")
+    if delay_s > MAX_DELAY_S:
+        cluster.add_violation("other stream", f"a part is published {delay_s:.1f} s late")
     await task
     await asyncio.sleep(1)
     await log_gateway_counters(cluster)

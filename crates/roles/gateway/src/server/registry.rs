@@ -76,14 +76,13 @@ impl Registry {
         Ok((driver, permit))
     }
 
-    /// Advances the running time, and the timeouts of every stream.
+    /// Advances the running time.
     pub async fn run_timer(self: Arc<Self>) {
         let mut interval = tokio::time::interval(TICK_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             interval.tick().await;
             self.services.clock.record_tick();
-            self.list_drivers().iter().for_each(Driver::handle_timeout);
         }
     }
 
