@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use livetier_sequencer::sources::SourceCommand;
+
 use crate::{
     encoder::{SECOND, create_encoder},
     fixture::{Fixture, ORIGIN_US, run_encoders},
@@ -193,6 +195,28 @@ fn audio_that_resumes_long_before_the_key_frame_gets_its_own_segment() {
         assert!(video.msn == audio.msn && video.date_us.abs_diff(audio.date_us) < 300_000);
         assert_eq!(fixture.list_published("a0").len(), 112);
     }
+}
+
+#[test]
+fn video_does_not_resume_before_audio_whose_earlier_hole_may_still_be_filled() {
+    let encoder = create_encoder("A", "g1", 0..40_000)
+        .edit_tracks("", |track| track.holes = convert_range(16_000..18_000))
+        .edit_tracks("v", |track| {
+            track.key_frame_intervals_us = vec![10 * SECOND];
+            track.holes = convert_range(16_000..20_000);
+        });
+    let mut fixture = Fixture::new(&[encoder]);
+    // Only the audio after the hole has waited for long enough to await another gateway.
+    fixture.outages.push(("g1", 15 * SECOND..21 * SECOND));
+    for time_us in (0..=41 * SECOND).step_by(250_000) {
+        fixture.run_until(time_us);
+        let (now_us, wall_us) = (ORIGIN_US + time_us, None);
+        (fixture.apply_source_command(SourceCommand::AdvanceClock { now_us, wall_us })).unwrap();
+    }
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-100 A100-160 | - A200-300 A300-400"
+    );
 }
 
 #[test]
