@@ -109,7 +109,7 @@ at deleted decode times was discarded although it had arrived after the deletion
 | | Record it, and answer 409 `time_passed` once the recording's end is overdue | Chosen. The requests of the first 2.5 s still get 200, as late media does. |
 | G80: a run without a name, after a deletion and a restart | Share the boot clock's correction with the named runs | Chosen |
 
-Three cases that failed by chance had causes in the gateway:
+Four cases that failed by chance had causes in the product:
 
 - **G33.** At 256 streams, one was replaced only if nothing held a reference to its driver. The timer holds all of them during each
   tick, and after a restart every stream has a call to the origins in progress. ffmpeg's section then got 503, and ffmpeg never resends.
@@ -119,6 +119,10 @@ Three cases that failed by chance had causes in the gateway:
   Beside ffmpeg without `-re`, another stream trailed by 0.1, 2.7, 3.0, 4.6 and 10.2 s in five runs, and once lost a segment. With a
   thread for each stream it trailed by at most 0.1 s in eight runs. Both used development builds on 3 cores, about half of the runs beside 15 busy
   loops. An asynchronous lock was rejected on paper: two flooded streams would still occupy both workers.
+- **G68** was the planner's. After an outage, it waits briefly for another gateway to fill a hole, and it decided that for each track alone.
+  The video could resume at its key frame while the audio still waited at an earlier hole, and the audio then shared the video's number
+  2 s early. 26 runs with CPU load and other restart times passed. One of 12 failed once the origins and the gateway were paused at
+  random during the catch-up. A track now resumes only when no other waits at an earlier hole.
 - **G66.** Two runs on one gateway had a hole at the same time, and both waited for the same open request. If the standby's append
   was committed first, the planner replaced the selected run, whose earlier media was still in the spool. A standby's
   fragments now follow the selected run's in the order of arrival.

@@ -126,9 +126,14 @@ impl Planner<'_> {
         if msn > next_msn.max(self.get_gap_limit(grid, grid.get_kind(track))) {
             return false;
         }
-        // The other tracks may have the same hole in a backlog.
+        // The other tracks may have the same hole in a backlog, or be about to be detached at it.
+        let awaits_earlier_copy = |&other: &TrackId| {
+            matches!(grid.find_next_step(other, source), Some((next, Step::StopAtBreak))
+                if next.start_us < part.start_us && self.awaits_copy(source, &next))
+        };
         if next_msn > grid.publication.first_msn
-            && self.inputs.get_watermark_us(source) < part.arrived_at_us
+            && (self.inputs.get_watermark_us(source) < part.arrived_at_us
+                || grid.publication.cursors.keys().any(awaits_earlier_copy))
         {
             return true;
         }
