@@ -18,9 +18,12 @@ use futures::{
     stream::{self, BoxStream},
 };
 use livetier_relay::read_clock;
-use livetier_wire::{FetchError, MAX_FETCH_PARTS, Priority, RewindPause};
+use livetier_wire::{Caller, FetchError, MAX_FETCH_PARTS, Priority, Receipts, RewindPause};
 use parking_lot::Mutex;
-use tokio::time::{sleep, sleep_until};
+use tokio::{
+    runtime::Handle,
+    time::{sleep, sleep_until, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -36,6 +39,8 @@ pub(crate) const MAX_WINDOW_BYTES: u64 = 256 << 10;
 const WINDOW_DURATION: Duration = Duration::from_millis(40);
 /// The time constant of that rate.
 const RATE_DURATION: Duration = Duration::from_millis(320);
+/// After a pause, the caller's link counts as full for this long, which exceeds the interval of key frames.
+const FULL_LINK_DURATION: Duration = Duration::from_secs(10);
 /// Responses take turns by slices of half of the window, or of this.
 const MAX_SLICE_BYTES: usize = 64 << 10;
 /// The fixed CPU time of a slice, as the bytes that take as long to send.
@@ -64,6 +69,7 @@ pub(crate) struct ConnectionQueue {
     /// That of the newest rewind that has sent a slice.
     rewind_bytes_per_s: AtomicU64,
     pause: RewindPause,
+    receipts: Receipts,
     _pause_task: AbortOnDropHandle<()>,
 }
 
@@ -77,15 +83,17 @@ struct Response {
     offset: u64,
 }
 
-/// A slice that holds its share of the window until the connection has written and dropped it.
+/// A slice that holds its share of the window until the connection has written and dropped it, or
+/// until the caller has received it: see [`ConnectionQueue::needs_receipts`].
 struct AdmittedSlice {
     bytes: Bytes,
-    _permit: Permit,
-    _queue: Arc<ConnectionQueue>,
+    permit: Option<Permit>,
+    queue: Arc<ConnectionQueue>,
 }
 
 impl ConnectionQueue {
-    pub(crate) fn new(pause: RewindPause) -> Arc<Self> {
+    pub(crate) fn new(caller: &Caller) -> Arc<Self> {
+        let pause = caller.rewind_pause.clone();
         let gate = Gate::new(MIN_WINDOW_BYTES);
         Arc::new(Self {
             _pause_task: AbortOnDropHandle::new(tokio::spawn(apply_pauses(
@@ -93,6 +101,7 @@ impl ConnectionQueue {
                 gate.clone(),
             ))),
             pause,
+            receipts: caller.receipts.clone(),
             gate,
             admitted_bytes: AtomicU64::new(0),
             rewind_bytes_per_s: AtomicU64::new(0),
@@ -143,6 +152,14 @@ impl ConnectionQueue {
     fn get_window(&self) -> u64 {
         let window = self.recent_bytes.lock().0 * WINDOW_DURATION.div_duration_f64(RATE_DURATION);
         (window as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
+    /// Whether the window must also cover the buffers of the sockets and the path, which a pause cannot
+    /// hold back. On a fast link those are soon empty, and on a long path the window would limit the rate.
+    fn needs_receipts(&self) -> bool {
+        self.pause.was_requested_within(FULL_LINK_DURATION)
+            && self.get_window() < MAX_WINDOW_BYTES
+            && (self.receipts.get_min_round_trip()).is_some_and(|time| time < WINDOW_DURATION / 2)
     }
 
     fn record_slice(&self, cost: u64) {
@@ -208,11 +225,25 @@ impl Response {
         queue.record_slice(length as u64 + SLICE_OVERHEAD_BYTES);
         let slice = AdmittedSlice {
             bytes: self.unsent.split_to(length),
-            _permit: permit,
-            _queue: queue.clone(),
+            permit: Some(permit),
+            queue: queue.clone(),
         };
         self.offset += length as u64;
         Ok(Some((Bytes::from_owner(slice), self)))
+    }
+}
+
+impl Drop for AdmittedSlice {
+    fn drop(&mut self) {
+        if let Ok(runtime) = Handle::try_current()
+            && self.queue.needs_receipts()
+        {
+            let (queue, permit) = (self.queue.clone(), self.permit.take());
+            runtime.spawn(timeout(MAX_SLICE_DELAY, async move {
+                queue.receipts.wait_for_receipt().await;
+                drop(permit);
+            }));
+        }
     }
 }
 

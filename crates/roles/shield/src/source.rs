@@ -150,9 +150,8 @@ impl Shield {
         );
         self.queued_bytes.inc_by(schedule.length as i64);
         let _queued_bytes = QueuedBytes(&self.queued_bytes, schedule.length as i64);
-        let connection = (self.connections).get_or_create(caller.connection_id, || {
-            ConnectionQueue::new(caller.rewind_pause.clone())
-        });
+        let connection =
+            (self.connections).get_or_create(caller.connection_id, || ConnectionQueue::new(caller));
         connection.promote_thin_request(&mut schedule);
         // This comes first, so that a refusal costs little.
         let deadline_for_miss = schedule.queue_deadline - FETCH_ALLOWANCE;

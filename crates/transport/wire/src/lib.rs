@@ -16,6 +16,7 @@ mod padding;
 mod precedence;
 mod progress;
 mod quic;
+mod receipts;
 mod server;
 mod session;
 mod source;
@@ -31,6 +32,7 @@ pub use message::{
 pub use padding::is_padding;
 pub use precedence::RewindPause;
 pub use quic::QuicTransport;
+pub use receipts::Receipts;
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 

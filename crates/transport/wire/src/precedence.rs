@@ -27,7 +27,15 @@ const MAX_PAUSE: Duration = Duration::from_millis(300);
 /// Whether a caller has asked for a pause of its rewinds, with [`crate::Probe::pauses_rewinds`].
 /// Clones share the state.
 #[derive(Clone, Debug, Default)]
-pub struct RewindPause(watch::Sender<Option<Instant>>);
+pub struct RewindPause(watch::Sender<PauseState>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct PauseState {
+    /// Whether the newest probe has asked for a pause.
+    is_requested: bool,
+    /// The time of the newest probe that has.
+    requested_at: Option<Instant>,
+}
 
 /// A transport that does not write during a pause, once `has_rewinds` is set.
 pub(crate) struct PausedTransport<T> {
@@ -40,7 +48,13 @@ pub(crate) struct PausedTransport<T> {
 impl RewindPause {
     /// Whether the newest probe has asked for a pause, and is recent.
     pub fn is_active(&self) -> bool {
-        (self.0.borrow()).is_some_and(|requested_at| requested_at.elapsed() < MAX_PAUSE)
+        let is_requested = self.0.borrow().is_requested;
+        is_requested && self.was_requested_within(MAX_PAUSE)
+    }
+
+    /// Whether a probe has asked for a pause in the last `duration`.
+    pub fn was_requested_within(&self, duration: Duration) -> bool {
+        (self.0.borrow().requested_at).is_some_and(|instant| instant.elapsed() < duration)
     }
 
     /// Waits until [`Self::is_active`].
@@ -54,13 +68,14 @@ impl RewindPause {
     /// Waits until the caller ends the pause, or until it is time to send a little.
     pub async fn wait_for_turn(&self) {
         let mut requests = self.0.subscribe();
-        let _ = timeout(MAX_PAUSE, requests.wait_for(Option::is_none)).await;
+        let _ = timeout(MAX_PAUSE, requests.wait_for(|state| !state.is_requested)).await;
     }
 
     pub(crate) fn apply_probe(&self, pauses_rewinds: bool) {
-        let requested_at = pauses_rewinds.then(Instant::now);
-        self.0
-            .send_if_modified(|current| std::mem::replace(current, requested_at) != requested_at);
+        self.0.send_if_modified(|state| {
+            state.requested_at = pauses_rewinds.then(Instant::now).or(state.requested_at);
+            std::mem::replace(&mut state.is_requested, pauses_rewinds) || pauses_rewinds
+        });
     }
 }
 

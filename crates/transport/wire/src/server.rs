@@ -13,7 +13,6 @@ use std::{
 };
 
 use futures::FutureExt;
-use h2::{Ping, PingPong};
 use livetier_node::{
     Role,
     tls::{Identity, NodeTls},
@@ -47,7 +46,6 @@ const SEND_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) const UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves one [`Source`] to the next tier.
@@ -200,7 +198,7 @@ impl<S: Source> Server<S> {
         tokio::select! {
             result = requests => result,
             () = closed.cancelled() => Err(WireError::Closed),
-            () = wait_for_ping_failure(ping_pong) => Err(WireError::Closed),
+            () = session.caller.receipts.send_pings(ping_pong) => Err(WireError::Closed),
         }
     }
 
@@ -297,11 +295,5 @@ fn create_caller(identity: &Identity) -> Caller {
 fn log_end(address: SocketAddr, result: Result<(), WireError>) {
     if let Err(error) = result {
         tracing::debug!(%address, %error, "downstream connection ended");
-    }
-}
-
-async fn wait_for_ping_failure(mut ping_pong: PingPong) {
-    while let Ok(Ok(_)) = timeout(KEEPALIVE_INTERVAL, ping_pong.ping(Ping::opaque())).await {
-        sleep(KEEPALIVE_INTERVAL).await;
     }
 }

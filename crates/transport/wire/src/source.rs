@@ -12,7 +12,7 @@ use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
 use crate::{
     AppliedPrefix, Backlog, ClusterId, Commit, FetchError, FetchRequest, HistoryRequest, PartBody,
-    ProbeError, RewindPause,
+    ProbeError, Receipts, RewindPause,
 };
 
 /// An origin or a shield, as the next tier sees it. The server drops a returned future when the
@@ -81,6 +81,7 @@ pub struct Caller {
     pub connection_id: u64,
     /// The server shares it among the connections of one caller.
     pub rewind_pause: RewindPause,
+    pub receipts: Receipts,
     /// Whether responses report packet loss, which invites the caller to use [`crate::QuicTransport`].
     pub reports_loss: Arc<AtomicBool>,
 }
@@ -94,6 +95,7 @@ impl Caller {
             role,
             connection_id: CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed),
             rewind_pause: RewindPause::default(),
+            receipts: Receipts::default(),
             reports_loss: Arc::default(),
         }
     }
