@@ -1,6 +1,6 @@
 # J4: live parts had no precedence on a full link
 
-**Since redesigned:** the receiver now asks all of its upstreams for the pause. See [rewinds by segment](rewinds-by-segment.md). The text below describes the earlier design.
+**Since redesigned:** the receiver now asks all of its upstreams for the pause, and a shield counts bytes until their receipt. See [rewinds by segment](rewinds-by-segment.md). The text below describes the earlier design.
 
 **Found by:** A model's overload runs; see [shield admission](shield-admission.md).
 

@@ -49,11 +49,46 @@ had 47% without a stall. With 10 ms of jitter between a shield and its edge, `ss
 the window by that minimum, so one connection carried 18 to 26 Mbit/s, and the key frames of the ladder took 600 ms. The experiment above missed this,
 because its connections never left BBR's startup. Several connections lose there, and are the largest gain here.
 
-At 2eaab884 the targets are **not met** for steady loss: as few as 87.5% never stall at 2%, against 99.5%, and 82.5% at 5%, against 99%.
-Bursts passed on two seeds of three. [Shield resilience](../docs/resilience-shield.md#packet-loss) has the table. Earlier traces showed two causes: a key frame of 666 kB that one local connection
+At 2eaab884 the targets were **not met** for steady loss: as few as 87.5% never stall at 2%, against 99.5%, and 82.5% at 5%, against 99%.
+Bursts passed on two seeds of three. Earlier traces showed two causes: a key frame of 666 kB that one local connection
 delivered in 600 to 800 ms while it counted as keeping up, and an edge that fetched from another region although its own shields had the part. The second has been changed since,
 and was not traced again. All rows of the table above had the [echo of urgent probes](upstream-choice.md), which cost CPU time.
 
-## Not built
+## Where the time went
 
-QUIC would give control of the timeout and of the window, and remove head-of-line blocking. It is the next step for what remains.
+`LIVETIER_LOG=livetier_relay=debug` logs the completion of each live part at each node. The table has the time from a key frame's first sign at any node to its last byte,
+as the median and the maximum in ms, for parts over 300 kB. Each row is one run of a test build, with seed 1. The ranges are two nodes.
+
+| Code | Loss | Cores | Shields at 160 ms | Their edges | The latest part at any edge | Never stall, % |
+|---|---|---|---|---|---|---|
+| TCP | 2% | 4 | 383 to 418; 627 | 495 to 501; 802 | 890 | 98.3 |
+| QUIC | 2% | 4, saturated | 376 to 379; 574 | 463 to 489; 715 | 1,175 | 95 |
+| QUIC, and the local fetch stays | 2% | 4, saturated | 366 to 372; 545 | 438 to 440; 646 | 646 | 100 |
+| The same, and followed upstreams change together | 2% | 8 | 296 to 303; 451 | 326 to 331; 490 | 490 | 100 |
+| TCP | 5% | 4 | 496 to 540; 1,046 | 516 to 537; 946 | 1,330 | 95 |
+| QUIC | 5% | 4, saturated | 455 to 456; 719 | 485 to 486; 1,045 | 1,045 | 98.3 |
+| QUIC, and the local fetch stays | 5% | 4 | 438 to 451; 554 | 477 to 478; 545 | 545 | 100 |
+
+**Records were not the cause.** The first sign of a part reached the farthest edges after 111 ms at p99 at 2%, and 127 ms at 5%. A duplicate feed would have gained nothing.
+
+**Pacing was.** `ss` showed estimates of 14 to 32 Mbit/s on most busy connections, near and far. A burst on an idle connection yields samples of its own size per round trip. So a key frame
+took about 250 ms on the long path, and after a retransmission had released it at once, up to 310 ms more inside the region. More connections do not help on a long path, because each sample shrinks with its burst.
+No socket option raises BBR's rate.
+
+**The latest parts came from another region.** Retransmissions on the long path delayed both local shields' probe answers for 10 to 100 ms beyond the limit. The edge moved its held fetches to an idle, lossy
+connection, which then took a second, while its own shields had the part after 400 ms. Now a local fetch runs beside each remote one. A longer limit would have slowed every real failover.
+A hedge to the region's other shield, whose idle TCP connection had never seen loss, once took 1.9 s. Hence a report of loss moves all followed upstreams.
+
+## QUIC
+
+quinn carries the unchanged HTTP/2 on one stream. What it contributes is a congestion controller of our own, and pings that expose a lost tail. Its CUBIC and BBR were not tried, since they have the faults above by design.
+
+| Option | Verdict |
+|---|---|
+| Always QUIC | Not chosen. With QUIC the packet-loss scenario needed all of 4 cores. It also depends on an open UDP port and on `rmem_max`, and on a path without loss it has nothing to gain. The taps of all other scenarios speak TCP, so they would have tested only the fallback. |
+| **QUIC after the server has seen loss** | Chosen. The price is a second mode, and about a second on TCP after loss begins. The report also tells the caller that this server has QUIC, so no version or setting is needed. |
+| QUIC for feeds and probes too | Not built. They were not late, and TCP reports a killed process at once. |
+| A stream for each part | Not built. A part follows its predecessor by 333 ms, which is two retransmissions. |
+| Repair data | Not built. It would remove the remaining 160 or 320 ms of retransmissions, but at 5% needs about 16% more bytes, and the limit is 10%. |
+
+The controller tolerates 15% of loss, so on a congested link it takes its streams' bitrate from flows that back off earlier. Live parts cannot be slowed in any case, and rewinds stay on TCP.
