@@ -92,7 +92,7 @@ async fn rewinds_from_two_shields_leave_live_parts_their_share_of_the_edges_link
     }
     println!("max_delay_ms={max_delay_ms}, segment_bytes={segment_bytes}");
     // A part needs the link for 364 ms, and the link has 7.5 MB to spare.
-    assert!(max_delay_ms < 1100 && segment_bytes > 3_750_000);
+    assert!(max_delay_ms < 800 && segment_bytes > 3_750_000);
 }
 
 async fn run_overload(bytes_per_s: f64) -> Outcome {
