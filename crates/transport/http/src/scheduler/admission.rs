@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::meter::MIN_LIMIT;
+use super::protection::{Member, PROTECTED_UTILIZATION};
 use super::queues::Class;
 use super::{Client, Scheduler, Status};
 use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
@@ -84,6 +85,16 @@ impl Client {
         self.connection_count * usize::from(self.is_new && self.is_starting(now))
     }
 
+    pub(super) fn to_member(&self, now: Instant) -> Option<Member> {
+        match self.status {
+            Status::Admitted(Seniority(rank)) => Some(Member {
+                rank,
+                is_established: self.is_established(now),
+            }),
+            _ => None,
+        }
+    }
+
     /// Whether it is still here after it was told of a recent shedding.
     pub(super) fn has_stayed(&self, now: Instant) -> bool {
         (self.refusal_time).is_some_and(|time| now < time + MIN_REFUSAL_SPACING)
@@ -136,7 +147,7 @@ impl Scheduler {
             });
         let client = &mut self.clients[index];
         if let Some(seniority) = seniority {
-            if !matches!(client.status, Status::Shed | Status::Interrupted) {
+            if !client.is_interrupted() {
                 client.first_load_end_time = now + STARTUP_DURATION;
             }
             (client.status, client.was_late) = (Status::Admitted(seniority), false);
@@ -149,7 +160,7 @@ impl Scheduler {
             self.admission.admitted_count += 1;
         } else {
             client.status = match applicant {
-                _ if matches!(client.status, Status::Shed | Status::Interrupted) => client.status,
+                _ if client.is_interrupted() => client.status,
                 Applicant::New => Status::Refused,
                 _ => Status::Interrupted,
             };
@@ -181,32 +192,38 @@ impl Scheduler {
         let loop_time = self.advance_clock(now);
         self.meter.record_loop_time(loop_time);
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
-        let (mut admitted_count, mut established_count, mut total_usage) = (0, 0, 0);
+        let (mut members, mut total_usage) = (Vec::with_capacity(self.admission.admitted_count), 0);
         self.admission.starting_count = 0;
         for (_, client) in &mut self.clients {
-            if client.is_admitted() && now < client.turn_time + ACTIVITY_TIMEOUT {
-                admitted_count += 1;
+            if now < client.turn_time + ACTIVITY_TIMEOUT {
+                members.extend(client.to_member(now));
                 self.admission.starting_count += client.count_startups(now);
-                established_count += usize::from(client.is_established(now));
             }
             if is_new_period {
                 total_usage += std::mem::take(&mut client.usage);
             }
         }
+        let admitted_count = members.len();
+        let established_count = members.iter().filter(|member| member.is_established).count();
         self.admission.admitted_count = admitted_count;
         if is_new_period {
             let mean_usage = total_usage / admitted_count.max(1) as u64;
             self.admission.usage_allowance = MIN_USAGE_ALLOWANCE.max(MAX_USAGE_FACTOR * mean_usage);
             self.admission.usage_period_start = now;
         }
-        self.meter.finish_sample(established_count, admitted_count);
+        let times = self.meter.finish_sample(established_count, admitted_count);
+        self.protection.finish_sample(times, &mut members);
+        if self.protection.is_shortage_lasting() && self.can_clients_move() {
+            self.shed_unprotected_clients(now);
+        }
         self.link.finish_sample(self.meter.get_write_rates(), now);
         if is_new_period {
             tracing::trace!(
                 load = ?self.get_load(now),
                 established_count,
                 shed_total = self.admission.shed_total,
-                handshake_count = self.queues.count_members(Class::Handshake),
+                handshake_count = self.queues.count_members(&[Class::Handshake]),
+                protected_limit = self.protection.limit,
                 estimate = ?self.meter.estimate,
                 link_bytes_per_s = self.link.estimated_bytes_per_s,
             );
@@ -228,6 +245,24 @@ impl Scheduler {
         self.meter.record_shedding();
     }
 
+    /// Tells the clients that the thread cannot sustain to move, before they have used their reserve.
+    fn shed_unprotected_clients(&mut self, now: Instant) {
+        let clients = self.clients.iter().filter(|(_, client)| !client.has_stayed(now));
+        let members = clients.filter_map(|(index, client)| Some((client.to_member(now)?.rank, index)));
+        for (_, index) in Vec::from_iter(members.filter(|&(rank, _)| !self.protection.is_protected(rank))) {
+            self.shed_client(index, now);
+            if self.clients[index].class.is_some() {
+                self.dequeue_client(index);
+                self.clients[index].input_deadline = Some(now);
+                self.schedule_work(index, now);
+            }
+        }
+    }
+
+    pub(super) fn has_late_clients(&self, now: Instant) -> bool {
+        now < self.admission.late_until
+    }
+
     pub(super) fn record_late_turn(&mut self, now: Instant) {
         self.admission.late_until = now + LATE_HOLD_TIME;
     }
@@ -247,10 +282,7 @@ impl Scheduler {
             Class::ExpectedHandshake,
             Class::Handshake,
         ];
-        let waiting_count: usize = classes
-            .map(|class| self.queues.count_members(class))
-            .iter()
-            .sum();
+        let waiting_count = self.queues.count_members(&classes);
         if waiting_count > SURGE_ARRIVAL_COUNT
             && let Some(arrival_count) = self.meter.count_new_arrivals()
             && let Some(limit) = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)
@@ -277,16 +309,23 @@ impl Scheduler {
             }
             _ if now < admission.strict_until.min(admission.late_until) => return false,
             (Applicant::Resuming, true) => {
-                (self.meter).compute_strict_limit(RETURNING_CLIENT_UTILIZATION)
+                self.compute_strict_limit(RETURNING_CLIENT_UTILIZATION)
             }
             (Applicant::New, _) if self.is_in_surge(now) => return false,
             (Applicant::New, _) if now < admission.strict_until => {
-                self.meter.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
+                self.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
             }
             (Applicant::New, _) => self.meter.compute_limit(NEW_CLIENT_UTILIZATION),
         };
         limit.is_none_or(|limit| admission.admitted_count < limit)
             && (applicant != Applicant::New || self.has_startup_room(is_retry))
+    }
+
+    /// A saturated thread postpones work, which lowers the measured time of each connection. The limit of
+    /// the protection has no such bias, and follows a slowdown sooner.
+    fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
+        let protected_limit = self.protection.limit? * utilization / PROTECTED_UTILIZATION;
+        Some((self.meter.compute_limit(utilization)?).min(protected_limit as usize))
     }
 
     fn has_startup_room(&self, is_retry: bool) -> bool {

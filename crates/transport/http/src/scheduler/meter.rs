@@ -14,8 +14,8 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_SAMPLE_COUNT: usize = 10;
 /// The limit is the higher of those from two windows, so it rises quickly and ignores a short burst.
 /// Both are multiples of the usual 2 s between the largest rounds.
-const SHORT_SAMPLE_COUNT: usize = 20;
-const LONG_SAMPLE_COUNT: usize = 60;
+pub const SHORT_SAMPLE_COUNT: usize = 20;
+pub const LONG_SAMPLE_COUNT: usize = 60;
 /// Below this, too much of the utilization is independent of the audience for a prediction.
 const MIN_UTILIZATION: f64 = 0.1;
 /// The first connections of a crowd are still costly when they become established.
@@ -24,24 +24,19 @@ const STEADY_ESTABLISHED_SHARE: f64 = 0.8;
 /// The mean cost of fewer connections says little about the next one, so a lower limit applies only to a
 /// thread that they already fill.
 pub const MIN_LIMIT: usize = 32;
-/// The strict limit is at least the ordinary one for this share of the thread, so that connections which
-/// catch up after an overload do not delay the admission of the others.
-const SAFE_UTILIZATION: f64 = 0.78;
 /// A smaller difference between the new and the resuming clients of a second is no crowd.
 const MIN_MAJORITY: isize = 32;
 /// Refusals lower the limit by at most this share of the thread, so that they cannot keep it closed.
-const MAX_REFUSAL_SHARE: f64 = 0.3;
+pub const MAX_REFUSAL_SHARE: f64 = 0.3;
 
 /// What a turn's time counts for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
     /// An admitted connection that costs what it will cost from now on.
     Established,
-    /// An admitted connection that is starting or catching up, which ends by itself.
-    Transient,
     /// Turns of connections that are not admitted, for which admitted ones had to wait.
     Refusal,
-    /// Work that only fills spare time.
+    /// Work that only fills spare time, or that ends by itself, like starting or catching up.
     Background,
 }
 
@@ -49,14 +44,14 @@ pub enum Activity {
 #[derive(Clone, Copy, Default)]
 struct Sample {
     /// By [`Activity`].
-    turn_times: [Duration; 4],
+    turn_times: [Duration; 3],
     /// Busy time outside any turn.
     loop_time: Duration,
     idle_time: Duration,
     /// The time in which work waited for the link.
     link_time: Duration,
     /// By [`Activity`].
-    sent_bytes: [u64; 4],
+    sent_bytes: [u64; 3],
     arrival_count: usize,
     /// The first applications of new clients, less those of resuming ones.
     new_majority: isize,
@@ -64,6 +59,15 @@ struct Sample {
     established_seconds: f64,
     admitted_seconds: f64,
     max_wait: Duration,
+}
+
+/// What attributes the time of a period to its turns.
+#[derive(Clone, Copy)]
+pub struct SampleTimes {
+    pub elapsed_s: f64,
+    pub link_s_per_byte: f64,
+    /// The factor that adds their part of the time outside any turn to the times of turns.
+    pub turn_scale: f64,
 }
 
 #[derive(Default)]
@@ -83,7 +87,6 @@ pub struct LoadMeter {
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
     established_share: f64,
-    transient_share: f64,
     refusal_share: f64,
     established_count: f64,
     admitted_count: f64,
@@ -142,7 +145,7 @@ impl LoadMeter {
         self.valid_count = 0;
     }
 
-    pub fn finish_sample(&mut self, established_count: usize, admitted_count: usize) {
+    pub fn finish_sample(&mut self, established_count: usize, admitted_count: usize) -> SampleTimes {
         let mut sample = std::mem::take(&mut self.current);
         sample.established_seconds = established_count as f64 * sample.get_elapsed_s();
         sample.admitted_seconds = admitted_count as f64 * sample.get_elapsed_s();
@@ -157,6 +160,7 @@ impl LoadMeter {
             long.filter(|long| long.compute_limit(1.0) > short.compute_limit(1.0))
                 .unwrap_or(short)
         });
+        sample.get_times()
     }
 
     /// Returns the number of connections that, with the refusals, would take `utilization`. It is `None`
@@ -168,17 +172,6 @@ impl LoadMeter {
             true => limit.max(MIN_LIMIT),
             false => limit,
         })
-    }
-
-    /// Like [`Self::compute_limit`], but as if transient work lasted. A saturated thread postpones work,
-    /// which lowers the measured cost of established connections, but not the sum of all.
-    pub fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
-        let estimate = self.recent_estimate?;
-        let admitted_share = estimate.established_share + estimate.transient_share;
-        let growth = (utilization - estimate.refusal_share) / admitted_share;
-        let limit = (estimate.admitted_count * growth) as usize;
-        let min_limit = self.compute_limit(SAFE_UTILIZATION)?;
-        Some(limit.max(min_limit).min(self.compute_limit(utilization)?))
     }
 
     /// Returns the share of the thread that established connections and refusals take.
@@ -220,6 +213,16 @@ impl Sample {
         self.turn_times.iter().sum::<Duration>().as_secs_f64()
     }
 
+    /// The time outside any turn is divided in proportion to the turns, and the waits for the link in
+    /// proportion to the bytes.
+    fn get_times(&self) -> SampleTimes {
+        SampleTimes {
+            elapsed_s: self.get_elapsed_s(),
+            link_s_per_byte: self.link_time.as_secs_f64() / self.sum_sent_bytes().max(1.0),
+            turn_scale: 1.0 + self.loop_time.as_secs_f64() / self.get_turn_s().max(f64::EPSILON),
+        }
+    }
+
     fn sum_sent_bytes(&self) -> f64 {
         self.sent_bytes.iter().sum::<u64>() as f64
     }
@@ -232,21 +235,17 @@ impl Sample {
         (self.get_busy_s() + self.idle_time.as_secs_f64()).max(f64::EPSILON)
     }
 
-    /// The time outside any turn is divided in proportion to the turns, and the waits for the link in
-    /// proportion to the bytes.
     fn to_estimate(self) -> Option<Estimate> {
-        let turn_scale = 1.0 + self.loop_time.as_secs_f64() / self.get_turn_s().max(f64::EPSILON);
-        let link_s_per_byte = self.link_time.as_secs_f64() / self.sum_sent_bytes().max(1.0);
-        let [established_share, transient_share, refusal_share] = std::array::from_fn(|index| {
-            let turn_s = turn_scale * self.turn_times[index].as_secs_f64();
-            (turn_s + link_s_per_byte * self.sent_bytes[index] as f64) / self.get_elapsed_s()
+        let times = self.get_times();
+        let [established_share, refusal_share] = std::array::from_fn(|index| {
+            let turn_s = times.turn_scale * self.turn_times[index].as_secs_f64();
+            (turn_s + times.link_s_per_byte * self.sent_bytes[index] as f64) / times.elapsed_s
         });
         let is_representative =
             self.established_seconds >= MIN_ESTABLISHED_SHARE * self.admitted_seconds;
         (established_share >= MIN_UTILIZATION && is_representative).then(|| Estimate {
             established_share,
             refusal_share: refusal_share.min(MAX_REFUSAL_SHARE),
-            transient_share,
             established_count: self.established_seconds / self.get_elapsed_s(),
             admitted_count: self.admitted_seconds / self.get_elapsed_s(),
         })

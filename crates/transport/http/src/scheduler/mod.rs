@@ -11,7 +11,9 @@
 mod admission;
 mod link;
 mod meter;
+mod protection;
 mod queues;
+mod rounds;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]
@@ -26,22 +28,17 @@ use self::admission::Admission;
 pub use self::link::{LinkClock, LinkPacer};
 use self::meter::LoadMeter;
 pub use self::meter::SAMPLE_INTERVAL;
+use self::protection::Protection;
 use self::queues::{Class, KeyedQueue, RunQueues};
+use self::rounds::StartedRound;
 pub use self::turns::{LARGE_WRITE_BYTES, Turn, TurnKind, TurnReport};
-use crate::{Round, Seniority};
+use crate::Seniority;
 
 /// The interval of a connection that no round has released.
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(333);
-/// With shorter intervals, the ordinary delays of a host would shed connections.
-const MIN_INTERVAL: Duration = Duration::from_millis(200);
 /// A connection is late after waiting for this many intervals. Its client holds three in reserve, and
 /// the third is for the minimal turns of all late connections.
 const DEADLINE_INTERVAL_COUNT: u32 = 2;
-/// With a spare server it is late sooner, but not before this, which leaves time for ordinary delays.
-const MIN_DEADLINE_INTERVAL_COUNT: f64 = 1.35;
-/// Arrivals may stretch a round to this share of the time until its preemption. The rest is for a
-/// processor that slows down.
-const PACED_ROUND_SHARE: f64 = 0.75;
 /// Input gets at least a minimal turn after this time, so that every response starts within 1 s.
 const MAX_INPUT_WAIT: Duration = Duration::from_millis(750);
 /// The same if the handler may hold the request briefly, so that its response needs a second turn.
@@ -50,10 +47,15 @@ const MAX_POLL_WAIT: Duration = Duration::from_millis(400);
 const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
 /// Such a hold is expected for this long after such a response, and for the first request.
 const POLLING_DURATION: Duration = Duration::from_secs(7);
+/// A connection that is not admitted gets its late turns at this period, each at its own phase. Connections
+/// that were shed together would otherwise take a quarter of some rounds, and nothing of the others.
+const INTERRUPTED_TURN_PERIOD: Duration = Duration::from_millis(800);
+/// Its multiples are spread evenly from 0 to 1, modulo 1.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
 const MAX_RETRY_WAIT: Duration = Duration::from_millis(750);
-/// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
-/// shares an admitted client's address takes at most 6% of the thread that way.
+/// A handshake that is expected, or has no other before it, is served like a first request, unless this many
+/// of those wait. So a crowd takes at most 6% of the thread that way.
 const MAX_EXPECTED_COUNT: usize = 64;
 /// The usual connections of a client that has one request at a time on each.
 const SERIAL_CONNECTION_COUNT: usize = 4;
@@ -77,9 +79,12 @@ pub struct Scheduler {
     bulk_deadlines: KeyedQueue,
     admission: Admission,
     meter: LoadMeter,
+    protection: Protection,
     latest_round: Option<StartedRound>,
     /// The oldest round that is due and unfinished, or else the last that was.
     current_round: Option<StartedRound>,
+    /// The key that the last round which became due had in [`Class::Released`].
+    last_due_key: Option<Instant>,
     /// When the members of [`Class::Early`] become due.
     early_end_time: Instant,
     /// Output belongs to `latest_round` until the next turn.
@@ -91,6 +96,7 @@ pub struct Scheduler {
     /// The end of the time that `meter` has recorded.
     clock: Instant,
     pause_time: Option<Instant>,
+    start_time: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -126,10 +132,6 @@ struct Client {
     ready_time: Instant,
     /// When its pending input must be read.
     input_deadline: Option<Instant>,
-    /// The part of its last wait beyond one interval, by which its client is already behind.
-    lateness: Duration,
-    /// The handler has produced output since its last turn.
-    has_output: bool,
     /// It may belong to a client that is admitted on another connection.
     is_expected: bool,
     has_had_input: bool,
@@ -158,8 +160,6 @@ struct Client {
     /// The last round that included it.
     round: Option<StartedRound>,
     interval: Duration,
-    /// The wait after which its pending work is late.
-    max_wait: Duration,
     turn_time: Instant,
     /// From this time on, it counts as [`meter::Activity::Established`].
     established_time: Instant,
@@ -171,18 +171,8 @@ struct Client {
     is_sending_bulk: bool,
     /// Its bulk bodies have waited too long for idle time.
     is_bulk_due: bool,
-    /// What it has used in the current period, in bytes.
+    /// What it has used in the current period: bytes, and [`turns::REQUEST_COST_BYTES`] for each request.
     usage: u64,
-}
-
-#[derive(Clone, Copy)]
-struct StartedRound {
-    start_time: Instant,
-    preemption_time: Instant,
-    /// The time over which arrivals may stretch it.
-    paced_duration: Duration,
-    interval: Duration,
-    max_wait: Duration,
 }
 
 impl Scheduler {
@@ -197,7 +187,9 @@ impl Scheduler {
             bulk_deadlines: KeyedQueue::default(),
             admission: Admission::new(now),
             meter: LoadMeter::default(),
+            protection: Protection::default(),
             latest_round: None,
+            last_due_key: None,
             current_round: None,
             early_end_time: now,
             is_round_open: false,
@@ -205,6 +197,7 @@ impl Scheduler {
             late_excess_s: [0.0; 3],
             clock: now,
             pause_time: None,
+            start_time: now,
         }
     }
 
@@ -220,8 +213,6 @@ impl Scheduler {
             class: None,
             ready_time: now,
             input_deadline: None,
-            lateness: Duration::ZERO,
-            has_output: false,
             is_expected: false,
             has_had_input: false,
             connection_count: 1,
@@ -237,7 +228,6 @@ impl Scheduler {
             has_unsent_head: false,
             round: None,
             interval: DEFAULT_INTERVAL,
-            max_wait: DEADLINE_INTERVAL_COUNT * DEFAULT_INTERVAL,
             turn_time: now,
             established_time: now,
             body_end_time: None,
@@ -264,33 +254,9 @@ impl Scheduler {
         self.clients.remove(index);
     }
 
-    /// Whether the client at `index` has a reserve, from its first second or from another server.
+    /// Whether the client at `index` has had the time to load a reserve.
     pub fn may_defer_body(&self, index: usize, now: Instant) -> bool {
-        now >= self.clients[index].first_load_end_time || self.meter.are_arrivals_resuming()
-    }
-
-    /// See [`crate::Responder::start_round`].
-    pub fn start_round(&mut self, round: Round, now: Instant) {
-        let interval = round.interval.max(MIN_INTERVAL);
-        let max_wait = DEADLINE_INTERVAL_COUNT * interval;
-        let min_wait = interval.mul_f64(MIN_DEADLINE_INTERVAL_COUNT);
-        let round = StartedRound {
-            start_time: now,
-            preemption_time: now + round.max_delay,
-            paced_duration: round.max_duration.mul_f64(PACED_ROUND_SHARE),
-            interval,
-            // The late turns of a shedding delay everyone, which is no reason to shed more.
-            max_wait: match self.has_spare_server && !self.has_shed_recently(now) {
-                true => round.max_duration.clamp(min_wait, max_wait),
-                false => max_wait,
-            },
-        };
-        (self.latest_round, self.is_round_open) = (Some(round), true);
-        while let Some((time, index)) = self.queues.peek_first(Class::Deferred)
-            && time <= now
-        {
-            self.join_round(index, round, now);
-        }
+        now >= self.clients[index].first_load_end_time
     }
 
     /// The socket at `index` has become readable or writable.
@@ -303,6 +269,7 @@ impl Scheduler {
                 MAX_INTERRUPTED_POLL_WAIT
             }
             true => MAX_POLL_WAIT,
+            false if client.is_interrupted() => INTERRUPTED_TURN_PERIOD,
             false => MAX_INPUT_WAIT,
         };
         client
@@ -332,8 +299,10 @@ impl Scheduler {
         if self.serving_index == Some(index) {
             return;
         }
-        let client = &mut self.clients[index];
-        client.has_output = true;
+        if self.is_round_open && self.needs_refusal(index) && self.can_clients_move() {
+            self.clients[index].input_deadline = Some(now);
+        }
+        let client = &self.clients[index];
         match self.latest_round {
             Some(round) if self.is_round_open && client.is_admitted() => {
                 if client.class.is_none_or(|class| class > Class::Released) {
@@ -392,9 +361,12 @@ impl Scheduler {
         if std::mem::replace(&mut client.has_had_input, true) {
             return;
         }
-        let has_room = self.queues.count_members(Class::Arrival) < MAX_EXPECTED_COUNT;
+        let has_room = self.queues.count_members(&[Class::Arrival]) < MAX_EXPECTED_COUNT;
+        let is_first = !is_surge && self.queues.peek_first(Class::Handshake).is_none();
         client.status = match (client.status, client.is_expected) {
-            (Status::AwaitingHello, true) if has_room => Status::Undecided,
+            (Status::AwaitingHello, is_expected) if has_room && (is_expected || is_first) => {
+                Status::Undecided
+            }
             (Status::Undecided, false) if is_surge => Status::AwaitingHello,
             (status, _) => status,
         };
@@ -402,6 +374,11 @@ impl Scheduler {
 
     /// Queues the connection at `index` in the highest class that its status allows.
     fn schedule_work(&mut self, index: usize, now: Instant) {
+        if self.clients[index].is_interrupted() {
+            let turn_time = now + self.compute_phase_wait(index, now);
+            let deadline = &mut self.clients[index].input_deadline;
+            *deadline = Some(turn_time.min(deadline.unwrap_or(turn_time)));
+        }
         let client = &self.clients[index];
         let status = client.status;
         let (class, key) = match status {
@@ -416,7 +393,7 @@ impl Scheduler {
         };
         let ready_time = match client.class {
             Some(old_class) if old_class <= class => return self.update_deadline(index),
-            None | Some(Class::Deferred) => now - client.lateness,
+            None | Some(Class::Deferred) => now,
             Some(_) => client.ready_time,
         };
         self.enqueue_client(index, class, key, ready_time);
@@ -425,12 +402,15 @@ impl Scheduler {
         }
     }
 
-    fn join_round(&mut self, index: usize, round: StartedRound, now: Instant) {
-        let client = &mut self.clients[index];
-        (client.round, client.interval) = (Some(round), round.interval);
-        let ready_time = round.start_time.max(now - round.interval);
-        client.max_wait = round.max_wait;
-        self.enqueue_client(index, Class::Released, round.preemption_time, ready_time);
+    /// Returns the time until the phase of the connection at `index` in [`INTERRUPTED_TURN_PERIOD`].
+    fn compute_phase_wait(&self, index: usize, now: Instant) -> Duration {
+        let period_count = (now - self.start_time).div_duration_f64(INTERRUPTED_TURN_PERIOD);
+        INTERRUPTED_TURN_PERIOD.mul_f64((index as f64 * GOLDEN_RATIO - period_count).rem_euclid(1.0))
+    }
+
+    /// A crowd that resumes may come from the spare server, whose failure is reported later.
+    fn can_clients_move(&self) -> bool {
+        self.has_spare_server && !self.meter.are_arrivals_resuming()
     }
 
     /// Returns the key of the connection at `index` among others, of which the lowest is served first.
@@ -496,6 +476,10 @@ impl Client {
         matches!(self.status, Status::Admitted(_))
     }
 
+    fn is_interrupted(&self) -> bool {
+        matches!(self.status, Status::Shed | Status::Interrupted)
+    }
+
     fn is_established(&self, now: Instant) -> bool {
         self.is_admitted() && now >= self.established_time
     }
@@ -514,7 +498,7 @@ impl Client {
 
     /// Returns when its pending work is late.
     fn get_late_time(&self) -> Instant {
-        self.ready_time + self.max_wait
+        self.ready_time + DEADLINE_INTERVAL_COUNT * self.interval
     }
 
     /// Returns when it stops waiting in its class.
@@ -522,7 +506,7 @@ impl Client {
         let deadline = match (self.status, self.class) {
             (Status::AwaitingHello, _) => return self.ready_time + turns::MAX_HANDSHAKE_WAIT,
             (Status::Refused, _) => return self.ready_time + MAX_RETRY_WAIT,
-            (Status::Interrupted, _) if !self.has_output => self.ready_time + MAX_INPUT_WAIT,
+            _ if self.is_interrupted() => self.ready_time + INTERRUPTED_TURN_PERIOD,
             (_, Some(Class::Deferred)) => self.ready_time + self.interval * 5 / 4,
             _ => self.get_late_time(),
         };

@@ -81,8 +81,14 @@ impl RunQueues {
         self.insert_into(class as usize, key, index);
     }
 
-    pub fn count_members(&self, class: Class) -> usize {
-        self.queues[class as usize].len()
+    pub fn count_members(&self, classes: &[Class]) -> usize {
+        let counts = classes.iter().map(|&class| self.queues[class as usize].len());
+        counts.sum()
+    }
+
+    pub fn has_members_besides(&self, class: Class) -> bool {
+        let mut queues = self.queues.iter().enumerate();
+        queues.any(|(number, queue)| number != class as usize && !queue.is_empty())
     }
 
     /// Returns the lowest key of `class`, and its index.

@@ -1,5 +1,5 @@
 use super::*;
-use crate::Applicant;
+use crate::{Applicant, Round};
 
 const INTERVAL: Duration = Duration::from_millis(333);
 const LARGE_BODY: TurnReport = TurnReport {

@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use super::meter::Activity;
 use super::queues::Class;
-use super::{DEADLINE_INTERVAL_COUNT, DEFAULT_INTERVAL, Lane, MAX_POLL_WAIT, Scheduler, Status};
+use super::{DEFAULT_INTERVAL, Lane, MAX_POLL_WAIT, Scheduler, Status};
 use crate::STARTUP_DURATION;
 
 /// More than the documents and the small bodies of one round.
 pub const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 /// A request costs about as much time as this much output.
-const REQUEST_COST_BYTES: u64 = 16 * 1024;
+pub const REQUEST_COST_BYTES: u64 = 16 * 1024;
 /// A ClientHello gets a late turn after this time. It is never dropped, because it may come from an
 /// admitted client that needs a further connection.
 pub const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(400);
@@ -28,11 +28,8 @@ const LATE_SHARES: [(Lane, [f64; 2]); 3] = [
     (Lane::Handshake, [0.02, 0.08]),
     (Lane::Retry, [0.03, 0.3]),
 ];
-/// A crowd that resumes is as short of time as the admitted clients, so it may stretch a round to this share
-/// of the time at which they are late. The round then starts as late as the pace of a thread with the
-/// following utilization allows.
-const RESUMING_PACE_SHARE: f64 = 0.85;
-const RESUMING_PACE_UTILIZATION: f64 = 0.8;
+/// The share of the lanes of clients that have not started, while admitted ones are not protected.
+const SHORTAGE_SHARE: f64 = 0.003;
 /// Beyond this delay of its late turns, [`Lane::Served`] would soon break a time limit, and takes a larger share.
 const MAX_LANE_DELAY: Duration = Duration::from_millis(60);
 const BEHIND_SERVED_SHARE: f64 = 0.85;
@@ -46,9 +43,6 @@ const MAX_CATCH_UP_GAP: Duration = Duration::from_millis(150);
 pub struct Turn {
     pub index: usize,
     pub kind: TurnKind,
-    /// The class from which it came, unless that is the bulk queue.
-    class: Option<Class>,
-    wait: Duration,
     input_deadline: Option<Instant>,
     /// Present if it is a late turn.
     lane: Option<Lane>,
@@ -88,6 +82,13 @@ pub struct TurnReport {
     pub has_unsent_head: bool,
 }
 
+impl TurnReport {
+    /// See [`super::Client::usage`].
+    pub(super) fn compute_work(self) -> u64 {
+        self.sent_bytes + REQUEST_COST_BYTES * self.request_count as u64
+    }
+}
+
 impl Scheduler {
     /// Returns `None` if there is no work, or if all of it waits for the link.
     pub fn poll_turn(&mut self, now: Instant) -> Option<Turn> {
@@ -113,10 +114,11 @@ impl Scheduler {
                 late_clients.next()?
             }
         };
+        let can_clients_move = self.can_clients_move();
         let client = &mut self.clients[index];
         if client.is_admitted() && now >= client.get_late_time() {
             let was_late = std::mem::replace(&mut client.was_late, true);
-            let can_move = self.has_spare_server && !client.has_stayed(now);
+            let can_move = can_clients_move && !client.has_stayed(now);
             if client.is_established(now) {
                 self.record_late_turn(now);
             }
@@ -153,14 +155,20 @@ impl Scheduler {
         self.update_client(turn, report, now);
 
         let client = &self.clients[index];
-        let activity = match client.status {
-            _ if client.is_established(now) => Activity::Established,
-            Status::Admitted(_) if turn.kind != TurnKind::Bulk => Activity::Transient,
-            _ if turn.lane.is_some() && self.peek_next_index().is_some() => Activity::Refusal,
+        let member = client.to_member(now);
+        let is_refusal = turn.lane.is_some() && self.peek_next_index().is_some();
+        let activity = match member {
+            Some(member) if member.is_established => Activity::Established,
+            None if is_refusal => Activity::Refusal,
             _ => Activity::Background,
         };
         self.meter
             .record_turn(activity, duration, report.sent_bytes);
+        if is_refusal {
+            self.protection.record_late_turn(duration);
+        } else if let Some(member) = member {
+            (self.protection).record_turn(member, report, duration);
+        }
         self.link.record_write(report.sent_bytes, now);
 
         let is_admitted = client.is_admitted();
@@ -176,20 +184,23 @@ impl Scheduler {
 
     /// Returns the connection that is likely to get the next turn.
     pub fn peek_next_index(&self) -> Option<usize> {
-        let first = self.queues.peek_first(Class::Due);
-        Some(first.or_else(|| self.queues.peek_first(Class::Early))?.1)
+        self.peek_next_client().map(|(_, index)| index)
+    }
+
+    /// Returns its rank too.
+    pub(super) fn peek_next_client(&self) -> Option<(Instant, usize)> {
+        (self.queues.peek_first(Class::Due)).or_else(|| self.queues.peek_first(Class::Early))
     }
 
     fn start_turn(&mut self, index: usize, kind: TurnKind, now: Instant) -> Turn {
         let client = &mut self.clients[index];
         let (class, input_deadline) = (client.class, client.input_deadline);
-        let wait = class.map_or(Duration::ZERO, |_| now - client.ready_time);
         let kind = match kind {
             TurnKind::Normal if std::mem::take(&mut client.is_bulk_due) => TurnKind::DueBulk,
             kind => kind,
         };
         if matches!(class, Some(Class::Due | Class::Early)) {
-            self.meter.record_wait(wait);
+            self.meter.record_wait(now - client.ready_time);
         }
         if client.defers_input && input_deadline.is_some() {
             client.is_behind = false;
@@ -199,8 +210,6 @@ impl Scheduler {
         Turn {
             index,
             kind,
-            class,
-            wait,
             input_deadline,
             lane: None,
         }
@@ -208,9 +217,11 @@ impl Scheduler {
 
     /// Records that `turn` took `duration`.
     fn charge_lanes(&mut self, turn: Turn, duration: Duration) {
+        let is_short = self.protection.has_shortage() && !self.meter.are_arrivals_resuming();
         for (charged_lane, shares) in LATE_SHARES {
             let share = match charged_lane {
                 Lane::Served if self.is_served_lane_behind() => BEHIND_SERVED_SHARE,
+                Lane::Handshake | Lane::Retry if is_short => SHORTAGE_SHARE,
                 _ => shares[usize::from(self.has_spare_server)],
             };
             let excess_s = &mut self.late_excess_s[charged_lane as usize];
@@ -235,39 +246,22 @@ impl Scheduler {
         }
         client.turn_time = now;
         client.was_late &= turn.lane.is_some();
-        client.usage += report.sent_bytes + REQUEST_COST_BYTES * report.request_count as u64;
+        client.usage += report.compute_work();
         let had_unsent_head =
             std::mem::replace(&mut client.has_unsent_head, report.has_unsent_head);
         if report.request_count > 0 && !(had_unsent_head && report.has_unsent_head) {
             client.response_deadline = turn.input_deadline.unwrap_or(now + MAX_POLL_WAIT);
         }
-        let has_output = std::mem::take(&mut client.has_output);
-        client.lateness = match turn.class {
-            // The output of a client that is not admitted is fresh, unless it was held.
-            Some(
-                class @ (Class::Due
-                | Class::Early
-                | Class::Released
-                | Class::Startup
-                | Class::Retry),
-            ) if has_output || (client.is_admitted() && class != Class::Retry) => {
-                (turn.wait.saturating_sub(client.interval)).min(client.interval)
-            }
-            // Its first request was issued before the handshake.
-            Some(Class::Handshake | Class::ExpectedHandshake) => turn.wait.min(MAX_HANDSHAKE_WAIT),
-            None if report.request_count == 0 => client.lateness,
-            _ => Duration::ZERO,
-        };
         if !client.is_admitted() {
             client.interval = DEFAULT_INTERVAL;
         }
-        client.max_wait = DEADLINE_INTERVAL_COUNT * client.interval;
 
         let is_large = report.sent_bytes >= LARGE_WRITE_BYTES;
         client.is_sending_bulk |= report.has_bulk_output;
-        if let Some(end_time) = client.body_end_time.take_if(|_| is_large)
-            && now < end_time + MAX_CATCH_UP_GAP
-            && (client.is_sending_bulk || client.is_behind)
+        let follows_body = (client.body_end_time.take_if(|_| is_large))
+            .is_some_and(|end_time| now < end_time + MAX_CATCH_UP_GAP);
+        if (follows_body && (client.is_sending_bulk || client.is_behind))
+            || (client.was_shed && client.is_behind)
         {
             // It takes whatever time is idle, which says nothing about the capacity.
             client.established_time = now + STARTUP_DURATION;
@@ -277,6 +271,10 @@ impl Scheduler {
         client.is_sending_bulk &= report.has_unsent_body;
         if has_ended_body {
             client.body_end_time = Some(now);
+            if !client.is_new {
+                // It has resumed. Its next bodies are less urgent than the first of others.
+                (client.startup_end_time, client.first_load_end_time) = (now, now);
+            }
         }
     }
 
@@ -322,61 +320,6 @@ impl Scheduler {
         }
     }
 
-    /// Makes each round due that may no longer wait, or the oldest if nothing precedes it.
-    fn start_due_rounds(&mut self, now: Instant) {
-        while let Some((preemption_time, index)) = self.queues.peek_first(Class::Released) {
-            if self.peek_next_index().is_none() {
-                self.current_round = self.clients[index].round;
-                self.early_end_time = preemption_time;
-            } else if now < preemption_time {
-                break;
-            }
-            let class = match now < preemption_time {
-                true => Class::Early,
-                false => Class::Due,
-            };
-            while let Some((time, index)) = self.queues.peek_first(Class::Released)
-                && time == preemption_time
-            {
-                self.move_client(index, class, now);
-            }
-            self.early_end_time = self.early_end_time.min(preemption_time);
-        }
-        while now >= self.early_end_time
-            && let Some((_, index)) = self.queues.peek_first(Class::Early)
-        {
-            self.move_client(index, Class::Due, now);
-        }
-    }
-
-    /// Queues the admitted connection at `index` in `class`, by seniority.
-    fn move_client(&mut self, index: usize, class: Class, now: Instant) {
-        self.clients[index].class = Some(class);
-        self.queues.insert(class, self.get_rank(index, now), index);
-    }
-
-    /// Whether the current round would end in time at an even pace, so that arrivals may go first.
-    /// A thread that is short of time falls behind that pace at once, so this needs no estimate of costs.
-    fn is_ahead_of_pace(&self, now: Instant) -> bool {
-        let classes = [Class::Due, Class::Early, Class::Released];
-        let waiting_count: usize = classes
-            .map(|class| self.queues.count_members(class))
-            .iter()
-            .sum();
-        let admitted_count = self.admission.admitted_count.max(1) as f64;
-        self.current_round.is_some_and(|round| {
-            let (duration, full_count) = match self.meter.compute_limit(RESUMING_PACE_UTILIZATION) {
-                Some(limit) if self.meter.are_arrivals_resuming() => (
-                    round.max_wait.mul_f64(RESUMING_PACE_SHARE),
-                    admitted_count.max(limit as f64),
-                ),
-                _ => (round.paced_duration, admitted_count),
-            };
-            (now - round.start_time).div_duration_f64(duration) + waiting_count as f64 / full_count
-                < 1.0
-        })
-    }
-
     /// Returns the first connection whose bulk output precedes arrivals. During a surge, which leaves no idle
     /// time, that includes admitted ones that are catching up.
     fn peek_priority_bulk(&self, now: Instant) -> Option<usize> {
@@ -399,6 +342,7 @@ impl Scheduler {
             let deadline = (self.peek_priority_bulk(now))
                 .and_then(|index| self.bulk_deadlines.find_key(index));
             deadline.is_some_and(|deadline| deadline < now + BULK_TIMEOUT / 2)
+                && !self.meter.are_arrivals_resuming()
         };
         (peek(Class::Startup))
             .or_else(|| self.select_arrival(now).filter(|_| !is_bulk_urgent()))
@@ -422,7 +366,7 @@ impl Scheduler {
     }
 
     fn select_handshake(&self, now: Instant) -> Option<usize> {
-        let class = match self.queues.count_members(Class::ExpectedHandshake) {
+        let class = match self.queues.count_members(&[Class::ExpectedHandshake]) {
             0 => Class::Handshake,
             _ => Class::ExpectedHandshake,
         };

@@ -18,12 +18,16 @@ use crate::socket_progress::SocketProgress;
 use crate::{Applicant, Chunk, Method, ResponseHead, Round, Seniority, StatusCode};
 
 /// The costs are those of a 2.1 GHz core times this, so that [`CAPACITY`] clients fill the thread.
-const COST_SCALE: f64 = 4.4;
+const COST_SCALE: f64 = 3.65;
 pub const CAPACITY: usize = 1000;
-const TURN_COST_S: f64 = 6e-6;
-const REQUEST_COST_S: f64 = 6e-6;
-const HANDSHAKE_COST_S: f64 = 150e-6;
-const BYTE_COST_S: f64 = 0.36e-9;
+const TURN_COST_S: f64 = 18e-6;
+const REQUEST_COST_S: f64 = 5.5e-6;
+const HANDSHAKE_COST_S: f64 = 180e-6;
+const BYTE_COST_S: f64 = 0.33e-9;
+/// The threads that receive the parts share the processor.
+const PUBLICATION_COST_S: f64 = 2.7e-3;
+/// A processor with a lower speed runs for that share of each such period, as under a CPU quota.
+const QUOTA_PERIOD_S: f64 = 0.05;
 /// The bytes per part interval of each rendition, repeated in the proportion of its viewers.
 const PART_LENGTHS: [usize; 10] = [
     30_000, 45_000, 72_000, 130_000, 130_000, 130_000, 213_000, 213_000, 280_000, 339_000,
@@ -95,6 +99,8 @@ struct Connection {
     client: usize,
     /// Unread requests, with the times of their arrival.
     input: Vec<(Request, Duration)>,
+    /// When the last request arrived.
+    input_time: Duration,
     held: Vec<Request>,
     /// The arrival of a plain reload that waits for the next probe, and then for its turn.
     reload_time: Option<Duration>,
@@ -135,7 +141,10 @@ struct World<'a> {
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
     published_count: u64,
+    probe_time: Duration,
     speed_factor: f64,
+    /// The used share of the current quota.
+    used_quota: f64,
     link_free_time: Duration,
     media: Chunk,
     batch: Batch,
@@ -158,7 +167,9 @@ pub fn simulate(setup: &Setup, seed: u64) -> Outcome {
         events: BTreeMap::new(),
         event_count: 0,
         published_count: start.div_duration_f64(PART_DURATION) as u64 + 1,
+        probe_time: start,
         speed_factor: 1.0,
+        used_quota: 0.0,
         link_free_time: start,
         media: bytes::Bytes::from(vec![0; 4 << 20]).into(),
         batch: Batch::default(),
@@ -270,16 +281,16 @@ impl World<'_> {
             }
             Event::Request(index, request) => {
                 let index = self.clients[index].connection.unwrap();
-                self.connections
-                    .get_mut(&index)
-                    .unwrap()
-                    .input
-                    .push((request, time));
+                let connection = self.connections.get_mut(&index).unwrap();
+                connection.input.push((request, time));
+                connection.input_time = time;
                 self.scheduler.schedule_input(index, now);
             }
             Event::Response(index, response) => {
+                let has_slow_link = self.clients[index].has_slow_link;
                 let player = &mut self.clients[index].player;
                 if matches!(response, Response::Playlist(_))
+                    && !has_slow_link
                     && player.profile != Profile::WholeSegments
                     && player.known_count > 0
                     && !player.is_retrying
@@ -296,6 +307,7 @@ impl World<'_> {
                 }
             }
             Event::Publication => {
+                self.spend_time(PUBLICATION_COST_S, start);
                 self.publish_part();
                 self.add_event(time + PART_DURATION, Event::Publication);
             }
@@ -332,6 +344,13 @@ impl World<'_> {
             max_duration: PART_DURATION + compute_delay(position + 1),
         };
         self.scheduler.start_round(round, now);
+        for connection in self.connections.values_mut() {
+            for document in &mut connection.documents {
+                if let Response::Playlist(Ok(count)) = document {
+                    *count = self.published_count;
+                }
+            }
+        }
         for index in Vec::from_iter(self.connections.keys().copied()) {
             for request in std::mem::take(&mut self.connections.get_mut(&index).unwrap().held) {
                 self.answer_request(index, request, self.now);
@@ -342,6 +361,7 @@ impl World<'_> {
 
     /// An edge holds these until a probe has confirmed that its playlists are current.
     fn answer_plain_reloads(&mut self) {
+        self.probe_time = self.now;
         for (&index, connection) in &mut self.connections {
             if std::mem::take(&mut connection.awaits_probe) {
                 (connection.documents).push(Response::Playlist(Ok(self.published_count)));
@@ -386,7 +406,10 @@ impl World<'_> {
         let client = &self.clients[connection.client];
         match request {
             Request::Playlist(0) if client.player.profile == Profile::WholeSegments => {
-                (connection.reload_time, connection.awaits_probe) = (Some(arrival_time), true);
+                connection.reload_time = Some(arrival_time);
+                connection.awaits_probe = connection.input_time >= self.probe_time;
+                let response = Response::Playlist(Ok(self.published_count));
+                (connection.documents).extend((!connection.awaits_probe).then_some(response));
             }
             Request::Playlist(count) if count <= self.published_count => {
                 (connection.documents).push(Response::Playlist(Ok(self.published_count)));
@@ -526,12 +549,18 @@ impl World<'_> {
     fn spend_time(&mut self, cost_s: f64, start: Duration) {
         let time_s = (self.now - start).as_secs_f64();
         let mut speeds = self.setup.speeds.iter();
-        let duration_s = match speeds.find(|(period, _)| period.contains(&time_s)) {
-            Some((period, 0.0)) => period.end - time_s + 1e-6,
-            Some((_, speed)) => COST_SCALE * cost_s / speed,
-            None => COST_SCALE * cost_s,
+        let running_s = COST_SCALE * cost_s / self.speed_factor;
+        let paused_s = match speeds.find(|(period, _)| period.contains(&time_s)) {
+            Some((period, 0.0)) => period.end - time_s,
+            Some((_, speed)) => {
+                self.used_quota += running_s / (speed * QUOTA_PERIOD_S);
+                let pause_count = self.used_quota.floor();
+                self.used_quota -= pause_count;
+                pause_count * (1.0 - speed) * QUOTA_PERIOD_S
+            }
+            None => 0.0,
         };
-        self.now += Duration::from_secs_f64(duration_s / self.speed_factor);
+        self.now += Duration::from_secs_f64(running_s + paused_s);
     }
 }
 
