@@ -44,6 +44,7 @@ struct ManualServer {
     now: Instant,
     timer: Option<Instant>,
     is_full: bool,
+    turn_delay: Option<Duration>,
     shed_connections: Vec<u64>,
     /// By connection.
     seniorities: BTreeMap<u64, Seniority>,
@@ -81,6 +82,7 @@ impl ManualEdge {
                 now,
                 timer: Some(now),
                 is_full: false,
+                turn_delay: None,
                 shed_connections: Vec::new(),
                 seniorities: BTreeMap::new(),
                 queued_bytes: BTreeMap::new(),
@@ -98,6 +100,11 @@ impl ManualEdge {
     /// Sets whether the server refuses to admit further viewers.
     pub fn set_full(&mut self, is_full: bool) {
         self.server.is_full = is_full;
+    }
+
+    /// Sets how long requests have waited to be read. With a delay, responses are unsent until they are polled.
+    pub fn set_turn_delay(&mut self, delay: Option<Duration>) {
+        self.server.turn_delay = delay;
     }
 
     /// Takes the admission of `connection` away, and retains it.
@@ -263,6 +270,20 @@ impl Responder for ManualServer {
     }
 
     fn start_round(&mut self, _: Round) {}
+
+    fn had_backlog(&self) -> bool {
+        self.turn_delay.is_some()
+    }
+
+    fn withdraw_document(&mut self, id: RequestId) -> bool {
+        let is_unsent = self.ended.remove(&id).is_some();
+        (self.open).extend(is_unsent.then(|| (id, ManualResponse::default())));
+        is_unsent
+    }
+
+    fn find_arrival_time(&self, _: RequestId) -> Option<Instant> {
+        self.turn_delay.map(|delay| self.now - delay)
+    }
 
     fn set_spare_server(&mut self, _: bool) {}
 

@@ -21,6 +21,9 @@ use crate::{ConnectionInfo, Mailbox};
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 const MAX_ACCEPTS_PER_TURN: usize = 64;
+/// Beyond this share of the connection limit, each new connection replaces one of a waiting crowd. Admitted
+/// clients could otherwise open no further ones.
+const EVICTION_THRESHOLD: f64 = 0.95;
 /// Connections that arrive more often than this are accepted in batches, which saves two context
 /// switches for each.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
@@ -151,6 +154,9 @@ impl<M> Acceptor<M> {
         if let Some((mailbox, status)) = selected
             && total_count < self.max_connections
         {
+            if total_count as f64 >= EVICTION_THRESHOLD * self.max_connections as f64 {
+                mailbox.send_command(Command::EvictConnection);
+            }
             status.connection_count.fetch_add(1, Ordering::Relaxed);
             mailbox.send_command(Command::AddConnection(socket, info));
         } else {

@@ -183,6 +183,15 @@ impl Exchange {
         })
     }
 
+    /// See [`crate::Responder::withdraw_document`].
+    pub fn withdraw_document(&mut self) -> bool {
+        let is_withdrawn = self.is_unsent_document() && !self.is_head_request;
+        if is_withdrawn {
+            self.replace_response(Self::new(Method::Get));
+        }
+        is_withdrawn
+    }
+
     /// Replaces the response, of which nothing has been sent, with `other`.
     pub fn replace_response(&mut self, other: Self) {
         let rewrite = self.rewrite.take();

@@ -123,6 +123,16 @@ pub trait Responder {
     /// answers the held requests of many clients.
     fn start_round(&mut self, round: Round);
 
+    /// Whether responses were still waiting for their turn when the latest round started.
+    fn had_backlog(&self) -> bool;
+
+    /// Withdraws the response of `id`, if it is a document of which nothing has been sent, so that the
+    /// handler can answer with a newer one. Returns whether `id` is open again.
+    fn withdraw_document(&mut self, id: RequestId) -> bool;
+
+    /// Returns a past time by which `id` had arrived, if it has just been read after a long wait.
+    fn find_arrival_time(&self, id: RequestId) -> Option<Instant>;
+
     /// Serves the connection of `id` without waiting for a round. Call it before answering a request
     /// that was held only briefly, so that its wait counts from its arrival.
     fn expedite_response(&mut self, id: RequestId);
@@ -137,7 +147,7 @@ pub trait Responder {
     fn defer_body(&mut self, id: RequestId);
 
     /// Sets whether clients that are refused can be served elsewhere. A connection is then shed as soon
-    /// as its round is preempted or it is late, so that its client moves before its reserve ends.
+    /// as it is late or the thread cannot sustain it, so that its client moves before its reserve ends.
     /// Otherwise it is shed when it is late twice in a row.
     fn set_spare_server(&mut self, has_spare_server: bool);
 

@@ -3,6 +3,9 @@
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
+/// The kernel measures [`SocketProgress::input_idle_time`] in ticks of up to 10 ms, and repairs a tick counter
+/// that has fallen 5 ticks behind.
+pub const MAX_CLOCK_LAG: Duration = Duration::from_millis(60);
 /// The value of `tcpi_state` after a reset.
 const TCP_CLOSE: u8 = 7;
 
@@ -18,6 +21,8 @@ pub struct SocketProgress {
     pub max_segment_bytes: u64,
     /// The total time for which the peer's receive window has held back output.
     pub window_limited_time: Duration,
+    /// The time since the last bytes of input arrived.
+    pub input_idle_time: Duration,
 }
 
 impl SocketProgress {
@@ -47,6 +52,7 @@ impl SocketProgress {
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             jitter: Duration::from_micros(info.tcpi_rttvar.into()),
             window_limited_time: Duration::from_micros(info.tcpi_rwnd_limited),
+            input_idle_time: Duration::from_millis(info.tcpi_last_data_recv.into()),
             max_segment_bytes: info.tcpi_snd_mss.into(),
         })
     }

@@ -12,7 +12,7 @@ use crate::prefetch::prefetch_value;
 use crate::scheduler::{LinkClock, Scheduler};
 use crate::server::WorkerStatus;
 use crate::session::Session;
-use crate::socket_progress::SocketProgress;
+use crate::socket_progress::{MAX_CLOCK_LAG, SocketProgress};
 use crate::{
     Applicant, Chunk, ConnectionInfo, HeadRewrite, Load, RequestId, Responder, ResponseHead, Round,
     SendState, Seniority,
@@ -209,6 +209,25 @@ impl Responder for ConnectionTable {
 
     fn start_round(&mut self, round: Round) {
         self.scheduler.start_round(round, self.step_time);
+    }
+
+    fn had_backlog(&self) -> bool {
+        self.scheduler.had_backlog
+    }
+
+    fn withdraw_document(&mut self, id: RequestId) -> bool {
+        let slot = (self.slots.get_mut(to_slot_index(id))).filter(|slot| slot.id == id.connection);
+        slot.and_then(|slot| slot.connection.session.get_exchange_mut(id.stream))
+            .is_some_and(Exchange::withdraw_document)
+    }
+
+    fn find_arrival_time(&self, id: RequestId) -> Option<Instant> {
+        let index = self.is_open(id).then(|| to_slot_index(id))?;
+        let ready_time = self.scheduler.get_ready_time(index)?;
+        let wait = Some(self.step_time - ready_time).filter(|&wait| wait > MAX_CLOCK_LAG)?;
+        let socket = &self.slots[index].connection.socket;
+        let idle_time = SocketProgress::read_from(socket)?.input_idle_time;
+        Some(Instant::now() - idle_time.min(wait).checked_sub(MAX_CLOCK_LAG)?)
     }
 
     fn expedite_response(&mut self, id: RequestId) {

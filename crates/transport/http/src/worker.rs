@@ -30,6 +30,8 @@ const MAX_COMMANDS_PER_TURN: usize = 1024;
 pub enum Command<M> {
     Message(M),
     AddConnection(TcpStream, ConnectionInfo),
+    /// The server is near its connection limit.
+    EvictConnection,
     Drain,
     Stop,
 }
@@ -138,6 +140,7 @@ impl<H: Handler> Worker<H> {
                     self.handler.handle_message(message, &mut self.table)
                 }
                 Ok(Command::AddConnection(socket, info)) => self.add_connection(socket, info),
+                Ok(Command::EvictConnection) => self.evict_connection(),
                 Ok(Command::Drain) => self.start_drain(),
                 Ok(Command::Stop) => self.is_stopped = true,
                 Err(_) => return,
@@ -164,6 +167,14 @@ impl<H: Handler> Worker<H> {
         ) {
             tracing::warn!(%error, "cannot register a connection for readiness events");
             self.close_connection(index, CloseReason::Ended);
+        }
+    }
+
+    fn evict_connection(&mut self) {
+        if let Some(index) = (self.table.scheduler).find_evictable_client(self.table.step_time) {
+            self.close_connection(index, CloseReason::Ended);
+            let refused_connections = &self.setup.status.refused_connections;
+            refused_connections.fetch_add(1, Ordering::Relaxed);
         }
     }
 

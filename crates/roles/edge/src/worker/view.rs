@@ -53,6 +53,8 @@ pub struct TrackView {
     listed_at: Option<Instant>,
     /// The requests that wait for the track to change.
     pub waiters: Vec<TrackRequest>,
+    /// The previous `waiters`, whose responses may still be waiting for their turn.
+    pub released: Vec<TrackRequest>,
     /// The earliest arrival among `waiters`.
     pub oldest_arrival: Option<Instant>,
     completions: CompletionLog,

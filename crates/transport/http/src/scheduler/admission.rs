@@ -204,7 +204,10 @@ impl Scheduler {
             }
         }
         let admitted_count = members.len();
-        let established_count = members.iter().filter(|member| member.is_established).count();
+        let established_count = members
+            .iter()
+            .filter(|member| member.is_established)
+            .count();
         self.admission.admitted_count = admitted_count;
         if is_new_period {
             let mean_usage = total_usage / admitted_count.max(1) as u64;
@@ -247,9 +250,15 @@ impl Scheduler {
 
     /// Tells the clients that the thread cannot sustain to move, before they have used their reserve.
     fn shed_unprotected_clients(&mut self, now: Instant) {
-        let clients = self.clients.iter().filter(|(_, client)| !client.has_stayed(now));
-        let members = clients.filter_map(|(index, client)| Some((client.to_member(now)?.rank, index)));
-        for (_, index) in Vec::from_iter(members.filter(|&(rank, _)| !self.protection.is_protected(rank))) {
+        let clients = self
+            .clients
+            .iter()
+            .filter(|(_, client)| !client.has_stayed(now));
+        let members =
+            clients.filter_map(|(index, client)| Some((client.to_member(now)?.rank, index)));
+        for (_, index) in
+            Vec::from_iter(members.filter(|&(rank, _)| !self.protection.is_protected(rank)))
+        {
             self.shed_client(index, now);
             if self.clients[index].class.is_some() {
                 self.dequeue_client(index);
@@ -308,9 +317,7 @@ impl Scheduler {
                 return limit.is_none_or(|limit| admission.admitted_count < limit);
             }
             _ if now < admission.strict_until.min(admission.late_until) => return false,
-            (Applicant::Resuming, true) => {
-                self.compute_strict_limit(RETURNING_CLIENT_UTILIZATION)
-            }
+            (Applicant::Resuming, true) => self.compute_strict_limit(RETURNING_CLIENT_UTILIZATION),
             (Applicant::New, _) if self.is_in_surge(now) => return false,
             (Applicant::New, _) if now < admission.strict_until => {
                 self.compute_strict_limit(WAITING_CLIENT_UTILIZATION)

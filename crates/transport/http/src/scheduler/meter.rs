@@ -145,7 +145,11 @@ impl LoadMeter {
         self.valid_count = 0;
     }
 
-    pub fn finish_sample(&mut self, established_count: usize, admitted_count: usize) -> SampleTimes {
+    pub fn finish_sample(
+        &mut self,
+        established_count: usize,
+        admitted_count: usize,
+    ) -> SampleTimes {
         let mut sample = std::mem::take(&mut self.current);
         sample.established_seconds = established_count as f64 * sample.get_elapsed_s();
         sample.admitted_seconds = admitted_count as f64 * sample.get_elapsed_s();

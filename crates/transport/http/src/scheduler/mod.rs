@@ -68,6 +68,8 @@ pub struct Scheduler {
     pub link: LinkPacer,
     /// See [`crate::Responder::set_spare_server`].
     pub has_spare_server: bool,
+    /// See [`crate::Responder::had_backlog`].
+    pub had_backlog: bool,
     clients: Slab<Client>,
     queues: RunQueues,
     /// When each member of `queues` stops waiting in its class, by [`Lane`].
@@ -180,6 +182,7 @@ impl Scheduler {
         Self {
             link: LinkPacer::new(link_clock, now),
             has_spare_server: false,
+            had_backlog: false,
             clients: Slab::new(),
             queues: RunQueues::default(),
             deadlines: Default::default(),
@@ -257,6 +260,19 @@ impl Scheduler {
     /// Whether the client at `index` has had the time to load a reserve.
     pub fn may_defer_body(&self, index: usize, now: Instant) -> bool {
         now >= self.clients[index].first_load_end_time
+    }
+
+    /// Returns since when the connection at `index` has waited for its turn, if that is in progress.
+    pub fn get_ready_time(&self, index: usize) -> Option<Instant> {
+        (self.serving_index == Some(index)).then(|| self.clients[index].ready_time)
+    }
+
+    /// Returns a connection that was promised nothing, and that can be closed to make room for another.
+    pub fn find_evictable_client(&self, now: Instant) -> Option<usize> {
+        let hello = (self.queues.peek_first(Class::Handshake))
+            .filter(|&(arrival_time, _)| now >= arrival_time + turns::MAX_HANDSHAKE_WAIT);
+        let (_, index) = hello.or_else(|| self.deadlines[Lane::Retry as usize].peek_first())?;
+        Some(index)
     }
 
     /// The socket at `index` has become readable or writable.
@@ -405,7 +421,8 @@ impl Scheduler {
     /// Returns the time until the phase of the connection at `index` in [`INTERRUPTED_TURN_PERIOD`].
     fn compute_phase_wait(&self, index: usize, now: Instant) -> Duration {
         let period_count = (now - self.start_time).div_duration_f64(INTERRUPTED_TURN_PERIOD);
-        INTERRUPTED_TURN_PERIOD.mul_f64((index as f64 * GOLDEN_RATIO - period_count).rem_euclid(1.0))
+        INTERRUPTED_TURN_PERIOD
+            .mul_f64((index as f64 * GOLDEN_RATIO - period_count).rem_euclid(1.0))
     }
 
     /// A crowd that resumes may come from the spare server, whose failure is reported later.

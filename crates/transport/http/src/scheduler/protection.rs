@@ -84,7 +84,10 @@ impl Protection {
     }
 
     pub fn finish_sample(&mut self, times: SampleTimes, members: &mut [Member]) {
-        let measured_count = members.iter().filter(|&&member| self.is_measured(member)).count();
+        let measured_count = members
+            .iter()
+            .filter(|&&member| self.is_measured(member))
+            .count();
         let sample = std::mem::take(&mut self.current);
         self.samples.truncate(LONG_SAMPLE_COUNT - 1);
         self.samples.push_front(Sample {

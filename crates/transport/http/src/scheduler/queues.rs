@@ -82,7 +82,9 @@ impl RunQueues {
     }
 
     pub fn count_members(&self, classes: &[Class]) -> usize {
-        let counts = classes.iter().map(|&class| self.queues[class as usize].len());
+        let counts = classes
+            .iter()
+            .map(|&class| self.queues[class as usize].len());
         counts.sum()
     }
 

@@ -39,8 +39,8 @@ impl StartedRound {
 
 impl Scheduler {
     /// See [`crate::Responder::start_round`].
-    pub fn start_round(&mut self, round: Round, now: Instant) -> bool {
-        let has_backlog = self.queues.has_members_besides(Class::Deferred);
+    pub fn start_round(&mut self, round: Round, now: Instant) {
+        self.had_backlog = self.queues.has_members_besides(Class::Deferred);
         let round = StartedRound {
             start_time: now,
             interval: round.interval.max(MIN_INTERVAL),
@@ -53,7 +53,6 @@ impl Scheduler {
         {
             self.join_round(index, round, now);
         }
-        has_backlog
     }
 
     pub(super) fn join_round(&mut self, index: usize, round: StartedRound, now: Instant) {

@@ -94,7 +94,7 @@ impl Thread {
 
 #[test]
 fn round_waits_for_the_previous_one_and_then_preempts_it_by_seniority() {
-    for (elapsed_ms, expected) in [(99, [1, 0, 2]), (100, [2, 1, 0])] {
+    for (elapsed_ms, expected) in [(233, [1, 0, 2]), (234, [2, 1, 0])] {
         let mut thread = Thread::with_clients(3);
         thread.start_round(0, &[0, 2, 1]);
         assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
@@ -219,7 +219,7 @@ fn few_costly_connections_leave_room_unless_they_fill_the_thread() {
 
 #[test]
 fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() {
-    for (has_spare_server, waits_ms) in [(false, &[666, 333][..]), (true, &[500])] {
+    for (has_spare_server, waits_ms) in [(false, &[666, 666][..]), (true, &[666])] {
         let mut thread = Thread::with_clients(1);
         thread.scheduler.has_spare_server = has_spare_server;
         thread.start_round(0, &[0]);
@@ -248,7 +248,7 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
     thread.scheduler.has_spare_server = true;
     for has_refused in [true, false] {
         thread.start_round(0, &[0]);
-        thread.work_for(500);
+        thread.work_for(666);
         if !has_refused {
             // It has nowhere to go, so it is shed only when it is late again.
             thread.serve_turn(TurnReport {
@@ -256,7 +256,7 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
                 ..TurnReport::default()
             });
             assert!(thread.scheduler.get_seniority(0).is_some());
-            thread.work_for(500);
+            thread.work_for(666);
         }
         let turn = thread.scheduler.poll_turn(thread.now).unwrap();
         assert_eq!(thread.scheduler.get_seniority(0), None);

@@ -272,8 +272,8 @@ impl Scheduler {
         if has_ended_body {
             client.body_end_time = Some(now);
             if !client.is_new {
-                // It has resumed. Its next bodies are less urgent than the first of others.
-                (client.startup_end_time, client.first_load_end_time) = (now, now);
+                // It has resumed, with the reserve that it brought from another server.
+                client.first_load_end_time = now;
             }
         }
     }

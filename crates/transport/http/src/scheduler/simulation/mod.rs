@@ -152,6 +152,7 @@ fn surge_ends_in_a_steady_audience() {
         ..create_setup(0.8, &[create_group(2.2, 16.0..36.0)])
     };
     check_setup(&setup, |outcome| {
+        assert_undisturbed(&outcome.groups[..2]);
         assert!(outcome.shed_count < CAPACITY as u64 / 5);
         assert_admitted_share(outcome, 23..36, 0.85);
     });
