@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::meter::MIN_LIMIT;
-use super::protection::{Member, PROTECTED_UTILIZATION};
+use super::protection::{Member, PROTECTED_UTILIZATION, find_rank};
 use super::queues::Class;
 use super::{Client, Scheduler, Status};
 use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
@@ -15,7 +15,9 @@ const NEW_CLIENT_UTILIZATION: f64 = 0.95;
 const WAITING_CLIENT_UTILIZATION: f64 = 0.92;
 /// The same for clients that resume, which therefore precede new ones.
 const RESUMING_CLIENT_UTILIZATION: f64 = 1.0;
-/// The same after a refusal. Such clients take any vacancy at once, also one of a fast moment.
+/// They also displace the refusals of clients that have not started, which take up to this share.
+const MAX_WAITING_SHARE: f64 = 0.05;
+/// The utilization for clients that resume after a refusal. Such clients take any vacancy at once, also one of a fast moment.
 const RETURNING_CLIENT_UTILIZATION: f64 = 0.95;
 /// At most this share of the limit may be starting. Their first second then takes the whole thread.
 const MAX_STARTING_SHARE: f64 = 0.3;
@@ -216,8 +218,11 @@ impl Scheduler {
         }
         let times = self.meter.finish_sample(established_count, admitted_count);
         self.protection.finish_sample(times, &mut members);
-        if self.protection.is_shortage_lasting() && self.can_clients_move() {
-            self.shed_unprotected_clients(now);
+        if self.can_clients_move()
+            && let Some(capacity) = self.protection.find_lasting_capacity()
+            && let Some(rank) = find_rank(&mut members, capacity)
+        {
+            self.shed_junior_clients(rank, now);
         }
         self.link.finish_sample(self.meter.get_write_rates(), now);
         if is_new_period {
@@ -248,17 +253,13 @@ impl Scheduler {
         self.meter.record_shedding();
     }
 
-    /// Tells the clients that the thread cannot sustain to move, before they have used their reserve.
-    fn shed_unprotected_clients(&mut self, now: Instant) {
-        let clients = self
-            .clients
-            .iter()
-            .filter(|(_, client)| !client.has_stayed(now));
-        let members =
-            clients.filter_map(|(index, client)| Some((client.to_member(now)?.rank, index)));
-        for (_, index) in
-            Vec::from_iter(members.filter(|&(rank, _)| !self.protection.is_protected(rank)))
-        {
+    /// Tells the clients from `first_rank` on to move, before they have used their reserve.
+    fn shed_junior_clients(&mut self, first_rank: Instant, now: Instant) {
+        let juniors = self.clients.iter().filter(|(_, client)| {
+            (client.to_member(now)).is_some_and(|member| member.rank >= first_rank)
+                && !client.has_stayed(now)
+        });
+        for index in Vec::from_iter(juniors.map(|(index, _)| index)) {
             self.shed_client(index, now);
             if self.clients[index].class.is_some() {
                 self.dequeue_client(index);
@@ -313,7 +314,8 @@ impl Scheduler {
             (Applicant::Sibling(_), _) => return true,
             _ if self.has_shed_recently(now) => return false,
             (Applicant::Resuming, false) => {
-                let limit = self.meter.compute_limit(RESUMING_CLIENT_UTILIZATION);
+                let waiting_share = self.meter.get_refusal_share().min(MAX_WAITING_SHARE);
+                let limit = (self.meter).compute_limit(RESUMING_CLIENT_UTILIZATION + waiting_share);
                 return limit.is_none_or(|limit| admission.admitted_count < limit);
             }
             _ if now < admission.strict_until.min(admission.late_until) => return false,
@@ -331,8 +333,10 @@ impl Scheduler {
     /// A saturated thread postpones work, which lowers the measured time of each connection. The limit of
     /// the protection has no such bias, and follows a slowdown sooner.
     fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
-        let protected_limit = self.protection.limit? * utilization / PROTECTED_UTILIZATION;
-        Some((self.meter.compute_limit(utilization)?).min(protected_limit as usize))
+        let limit = self.meter.compute_limit(utilization)?;
+        let protected_limit = (self.protection.limit)
+            .map_or(limit, |limit| (limit * utilization / PROTECTED_UTILIZATION) as usize);
+        Some(limit.min(protected_limit.max(MIN_LIMIT)))
     }
 
     fn has_startup_room(&self, is_retry: bool) -> bool {

@@ -185,6 +185,10 @@ impl LoadMeter {
         })
     }
 
+    pub fn get_refusal_share(&self) -> f64 {
+        self.estimate.map_or(0.0, |estimate| estimate.refusal_share)
+    }
+
     pub fn get_utilization(&self) -> f64 {
         self.report.get_busy_s() / self.report.get_elapsed_s()
     }

@@ -19,7 +19,8 @@ const MAX_TOLERATED_DELAY_S: f64 = 0.04;
 /// The late turns of a connection cost this share of serving it. They start only after its deadline, so
 /// they have to be predicted.
 const LATE_COST_SHARE: f64 = 0.1;
-/// A shortage is lasting once the shortest window has shown it this many times in a row.
+/// A shortage is lasting once the shortest window has shown it this many times in a row. A window of one more
+/// sample then measures it.
 const LASTING_SAMPLE_COUNT: usize = 4;
 
 #[derive(Default)]
@@ -64,9 +65,11 @@ impl Protection {
         self.first_unprotected_rank.is_some()
     }
 
-    /// Whether the shortage is longer than the usual delays of a host.
-    pub fn is_shortage_lasting(&self) -> bool {
-        self.shortage_count >= LASTING_SAMPLE_COUNT
+    /// Returns the number of connections that would fill the thread, if the admitted ones have exceeded it
+    /// for longer than the usual delays of a host.
+    pub fn find_lasting_capacity(&self) -> Option<usize> {
+        let capacity = self.compute_capacity(LASTING_SAMPLE_COUNT + 1)?;
+        (self.shortage_count >= LASTING_SAMPLE_COUNT).then_some(capacity as usize)
     }
 
     /// Records a late turn for which admitted connections may have waited.
@@ -99,35 +102,45 @@ impl Protection {
         });
 
         let member_count = members.len() as f64;
-        let limits = (MIN_SAMPLE_COUNT..=SHORT_SAMPLE_COUNT)
-            .map(|sample_count| self.compute_limit(sample_count, member_count));
-        let is_short = (limits.clone().next().flatten()).is_some_and(|limit| limit < member_count);
-        self.limit = limits.flatten().min_by(f64::total_cmp);
+        let is_short = (self.compute_capacity(MIN_SAMPLE_COUNT))
+            .is_some_and(|capacity| capacity < member_count);
         self.shortage_count = usize::from(is_short) * (self.shortage_count + 1);
-        self.first_unprotected_rank = (self.limit.filter(|&limit| limit < member_count))
-            .map(|limit| members.select_nth_unstable_by_key(limit as usize, |member| member.rank))
-            .map(|(_, member, _)| member.rank);
+        let capacity = (MIN_SAMPLE_COUNT..=SHORT_SAMPLE_COUNT)
+            .filter_map(|sample_count| self.compute_capacity(sample_count))
+            .min_by(f64::total_cmp);
+        let measured_share = self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.late_s)
+            / self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.elapsed_s);
+        self.limit = capacity.map(|capacity| {
+            let late_share = measured_share.max(LATE_COST_SHARE * (member_count / capacity - 1.0));
+            capacity * (PROTECTED_UTILIZATION - late_share.min(MAX_REFUSAL_SHARE))
+        });
+        self.first_unprotected_rank = self.limit.and_then(|limit| find_rank(members, limit as usize));
     }
 
     fn is_measured(&self, member: Member) -> bool {
         member.is_established && self.is_protected(member.rank)
     }
 
-    /// Returns the limit at the speed of the last `sample_count` samples, if they contain enough work.
-    fn compute_limit(&self, sample_count: usize, member_count: f64) -> Option<f64> {
-        let sum = |count: usize, get_field: fn(&Sample) -> f64| -> f64 {
-            self.samples.iter().take(count).map(get_field).sum()
-        };
-        let demand = sum(LONG_SAMPLE_COUNT, |sample| sample.work)
-            / sum(LONG_SAMPLE_COUNT, |sample| sample.protected_seconds);
+    /// Returns the number of connections that would fill the thread at the speed of the last `sample_count`
+    /// samples, if those contain enough work.
+    fn compute_capacity(&self, sample_count: usize) -> Option<f64> {
+        let demand = self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.work)
+            / self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.protected_seconds);
         let tolerance_s =
             MAX_TOLERATED_DELAY_S * (1.0 - sample_count as f64 / SHORT_SAMPLE_COUNT as f64);
-        let speed = sum(sample_count, |sample| sample.work)
-            / (sum(sample_count, |sample| sample.work_s) - tolerance_s);
-        let capacity = Some(speed / demand).filter(|count| count.is_finite() && *count > 0.0)?;
-        let measured_share = sum(SHORT_SAMPLE_COUNT, |sample| sample.late_s)
-            / sum(SHORT_SAMPLE_COUNT, |sample| sample.elapsed_s);
-        let late_share = measured_share.max(LATE_COST_SHARE * (member_count / capacity - 1.0));
-        Some(capacity * (PROTECTED_UTILIZATION - late_share.min(MAX_REFUSAL_SHARE)))
+        let speed = self.sum_samples(sample_count, |sample| sample.work)
+            / (self.sum_samples(sample_count, |sample| sample.work_s) - tolerance_s);
+        Some(speed / demand).filter(|capacity| capacity.is_finite() && *capacity > 0.0)
     }
+
+    fn sum_samples(&self, sample_count: usize, get_field: fn(&Sample) -> f64) -> f64 {
+        self.samples.iter().take(sample_count).map(get_field).sum()
+    }
+}
+
+/// Returns the rank that `senior_count` of `members` precede, if there are more.
+pub fn find_rank(members: &mut [Member], senior_count: usize) -> Option<Instant> {
+    (senior_count < members.len())
+        .then(|| members.select_nth_unstable_by_key(senior_count, |member| member.rank))
+        .map(|(_, member, _)| member.rank)
 }

@@ -10,7 +10,7 @@ use crate::Round;
 const MIN_INTERVAL: Duration = Duration::from_millis(200);
 /// A round waits for protected connections this many intervals beyond its [`Round::max_delay`], which
 /// absorbs a slow round. It never waits beyond their deadline.
-const GRACE_INTERVAL_COUNT: f64 = 0.4;
+const GRACE_INTERVAL_COUNT: f64 = 0.3;
 /// Arrivals may stretch a round to this share of the time until its preemption. The rest is for a
 /// processor that slows down.
 const PACED_ROUND_SHARE: f64 = 0.75;
@@ -122,6 +122,8 @@ impl Scheduler {
     /// Returns how long `round` waits for earlier work of `rank`.
     fn get_delay(&self, round: StartedRound, rank: Instant, now: Instant) -> Duration {
         match self.protection.is_protected(rank) {
+            // On a full link, the largest round alone takes until the deadline.
+            true if self.meter.get_link_utilization() > 0.0 => round.max_delay,
             true => (round.max_delay + round.get_grace_period()).min(round.interval),
             // The shortage has outlasted a deadline, so this work would only use up the others' reserve.
             false if self.has_late_clients(now) => Duration::ZERO,

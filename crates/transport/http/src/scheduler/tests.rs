@@ -57,6 +57,14 @@ impl Thread {
         }
     }
 
+    /// Adds a ClientHello that finds too many first requests to be served like one.
+    fn add_queued_hello(&mut self) {
+        let index = self.scheduler.add_client(true, self.now);
+        self.add_arrivals(MAX_EXPECTED_COUNT, false);
+        self.scheduler.schedule_input(index, self.now);
+        (1..=MAX_EXPECTED_COUNT).rev().for_each(|offset| self.scheduler.remove_client(index + offset));
+    }
+
     /// The first `count` clients take `busy_percent` of the thread for 8 s.
     fn measure_load(&mut self, count: usize, busy_percent: u64) {
         for _ in 0..80 {
@@ -94,7 +102,7 @@ impl Thread {
 
 #[test]
 fn round_waits_for_the_previous_one_and_then_preempts_it_by_seniority() {
-    for (elapsed_ms, expected) in [(233, [1, 0, 2]), (234, [2, 1, 0])] {
+    for (elapsed_ms, expected) in [(199, [1, 0, 2]), (200, [2, 1, 0])] {
         let mut thread = Thread::with_clients(3);
         thread.start_round(0, &[0, 2, 1]);
         assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
@@ -137,7 +145,7 @@ fn client_that_is_behind_gets_a_further_body_in_the_same_round() {
 fn arrivals_follow_admitted_clients_and_long_handshake_queue_is_served_newest_first() {
     for (elapsed_ms, expected) in [(300, [0, 3, 1, 2]), (1400, [2, 0, 3, 1])] {
         let mut thread = Thread::with_clients(1);
-        thread.add_arrivals(1, true);
+        thread.add_queued_hello();
         thread.work_for(elapsed_ms);
         thread.add_arrivals(1, true);
         thread.add_arrivals(1, false);
