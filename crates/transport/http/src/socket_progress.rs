@@ -60,8 +60,9 @@ impl SocketProgress {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
+    use std::time::Instant;
 
     use super::*;
 
@@ -75,5 +76,22 @@ mod tests {
         let progress = SocketProgress::read_from(&socket).unwrap();
         assert!(progress.acknowledged_bytes < progress.written_bytes);
         assert!(progress.written_bytes <= written_bytes as u64);
+    }
+
+    #[test]
+    fn idle_time_of_the_input_counts_from_its_last_bytes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        let delay = 3 * MAX_CLOCK_LAG;
+        for _ in 0..2 {
+            let start_time = Instant::now();
+            client.write_all(b"a").unwrap();
+            socket.read_exact(&mut [0]).unwrap();
+            std::thread::sleep(delay);
+            let idle_time = SocketProgress::read_from(&socket).unwrap().input_idle_time;
+            assert!(idle_time <= start_time.elapsed() + MAX_CLOCK_LAG);
+            assert!(idle_time >= delay - MAX_CLOCK_LAG);
+        }
     }
 }

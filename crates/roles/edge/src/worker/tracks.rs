@@ -87,7 +87,10 @@ impl TrackService {
     ) {
         match self.try_answer(stream, &request, now, responder) {
             Decision::WaitForMedia => hold_for_media(stream, request, responder),
-            Decision::WaitForProbe => self.hold_for_probe(stream, request, responder),
+            Decision::WaitForProbe => match responder.find_arrival_time(request.id) {
+                Some(arrived_at) => self.retry_late_request(stream, request, arrived_at, responder),
+                None => self.hold_for_probe(stream, request, responder),
+            },
             Decision::Serve | Decision::Refuse(_) => {}
         }
     }
@@ -105,7 +108,14 @@ impl TrackService {
         let view = &mut stream.tracks[usize::from(track)];
         view.oldest_arrival = None;
         let next_waiters = Vec::with_capacity(view.waiters.len());
-        let waiters = std::mem::replace(&mut view.waiters, next_waiters);
+        let mut waiters = std::mem::replace(&mut view.waiters, next_waiters);
+        // A playlist that is outdated when it leaves would put its viewer too far behind.
+        if responder.had_backlog() {
+            let is_playlist =
+                |request: &TrackRequest| matches!(request.target, Target::Playlist { .. });
+            let released = view.released.drain(..).filter(is_playlist);
+            waiters.extend(released.filter(|request| responder.withdraw_document(request.id)));
+        }
         for (index, &request) in waiters.iter().enumerate() {
             if index % PREFETCH_BATCH_LENGTH == 0
                 && let Some(batch) = waiters[index..].first_chunk::<PREFETCH_BATCH_LENGTH>()
@@ -122,6 +132,7 @@ impl TrackService {
             }
             self.handle_request(stream, TrackRequest { held_ms, ..request }, now, responder);
         }
+        stream.tracks[usize::from(track)].released = waiters;
     }
 
     /// Decides again about every request that waits for a probe.
@@ -235,8 +246,11 @@ impl TrackService {
         };
         if decision == Decision::Serve
             && let Target::Playlist {
-                directive: None, ..
+                directive,
+                needs_barrier,
+                ..
             } = target
+            && (directive.is_none() || (needs_barrier && request.held_ms == 0))
         {
             responder.expedite_response(id);
         }
@@ -278,6 +292,27 @@ impl TrackService {
             self.refusals.send(refusal, id, responder);
         }
         decision
+    }
+
+    /// Handles a request that needs a probe, but was already waiting at `arrived_at`. A probe since then is
+    /// enough for a playlist, which saves its connection a second turn.
+    fn retry_late_request(
+        &mut self,
+        stream: &mut StreamView,
+        mut request: TrackRequest,
+        arrived_at: Instant,
+        responder: &mut dyn Responder,
+    ) {
+        let now = responder.now();
+        let situation = stream.get_situation(request.track, self.confirmation, arrived_at, now);
+        if let Target::Playlist { directive, .. } = request.target
+            && situation.decide_playlist(directive, true) == Decision::Serve
+        {
+            request.arrived_at = arrived_at;
+            return self.handle_request(stream, request, now, responder);
+        }
+        request.may_request_probe = true;
+        self.hold_for_probe(stream, request, responder);
     }
 
     fn hold_for_probe(

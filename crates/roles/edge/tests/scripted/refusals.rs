@@ -1,5 +1,8 @@
 //! Whom an edge refuses, and when. Time is virtual.
 
+use std::time::Duration;
+
+use livetier_edge::testing::RequestId;
 use livetier_relay::{
     read_clock,
     testing::{ProbeMode, build_definition},
@@ -148,4 +151,41 @@ async fn count_started_players(first_file: &str) -> u32 {
     }
     assert_eq!(playback.fetch_file(100, "s18.m4s").await.status, Some(200));
     player_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn playlist_that_waits_for_its_turn_is_replaced_at_each_publication() {
+    let mut playback = Playback::start(false).await;
+    playback.edge.set_turn_delay(Some(Duration::ZERO));
+    let id = RequestId {
+        connection: 0,
+        stream: 1,
+    };
+    let target = format!(
+        "/live/final/{}/v0/live.m3u8?_HLS_msn=20&_HLS_part=0",
+        playback.epoch
+    );
+    playback.edge.send_request(id, &target, read_clock());
+    playback.publish_segments(1).await;
+    let text = String::from_utf8(playback.edge.poll_response().unwrap().1.body).unwrap();
+    assert!(text.contains("p126.m4s"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn plain_reload_that_is_read_late_needs_only_a_probe_since_its_arrival() {
+    for (delay_ms, expected_status) in [(700, Some(200)), (0, None)] {
+        let mut playback = Playback::start(false).await;
+        (playback.edge).set_turn_delay(Some(Duration::from_millis(delay_ms)));
+        let id = RequestId {
+            connection: 0,
+            stream: 1,
+        };
+        let target = format!("/live/final/{}/v0/live.m3u8", playback.epoch);
+        playback.edge.send_request(id, &target, read_clock());
+        let response = playback.edge.poll_response();
+        assert_eq!(
+            response.and_then(|(_, response)| response.status),
+            expected_status
+        );
+    }
 }

@@ -334,8 +334,9 @@ impl Scheduler {
     /// the protection has no such bias, and follows a slowdown sooner.
     fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
         let limit = self.meter.compute_limit(utilization)?;
-        let protected_limit = (self.protection.limit)
-            .map_or(limit, |limit| (limit * utilization / PROTECTED_UTILIZATION) as usize);
+        let protected_limit = (self.protection.limit).map_or(limit, |limit| {
+            (limit * utilization / PROTECTED_UTILIZATION) as usize
+        });
         Some(limit.min(protected_limit.max(MIN_LIMIT)))
     }
 

@@ -114,7 +114,9 @@ impl Protection {
             let late_share = measured_share.max(LATE_COST_SHARE * (member_count / capacity - 1.0));
             capacity * (PROTECTED_UTILIZATION - late_share.min(MAX_REFUSAL_SHARE))
         });
-        self.first_unprotected_rank = self.limit.and_then(|limit| find_rank(members, limit as usize));
+        self.first_unprotected_rank = self
+            .limit
+            .and_then(|limit| find_rank(members, limit as usize));
     }
 
     fn is_measured(&self, member: Member) -> bool {

@@ -62,7 +62,9 @@ impl Thread {
         let index = self.scheduler.add_client(true, self.now);
         self.add_arrivals(MAX_EXPECTED_COUNT, false);
         self.scheduler.schedule_input(index, self.now);
-        (1..=MAX_EXPECTED_COUNT).rev().for_each(|offset| self.scheduler.remove_client(index + offset));
+        (1..=MAX_EXPECTED_COUNT)
+            .rev()
+            .for_each(|offset| self.scheduler.remove_client(index + offset));
     }
 
     /// The first `count` clients take `busy_percent` of the thread for 8 s.
@@ -341,4 +343,36 @@ fn senior_client_that_takes_far_more_than_its_share_yields() {
     };
     let position = (0..100).position(|_| thread.serve_turn(report).unwrap().index == 0);
     assert_eq!(position, Some(9));
+}
+
+#[test]
+fn only_a_client_that_was_promised_nothing_is_evicted() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.schedule_input(0, thread.now);
+    thread.add_queued_hello();
+    let expected_index = thread.scheduler.add_client(true, thread.now);
+    thread.scheduler.expect_client(expected_index);
+    thread.scheduler.schedule_input(expected_index, thread.now);
+    assert_eq!(thread.scheduler.find_evictable_client(thread.now), None);
+    thread.work_for(400);
+    assert_eq!(thread.scheduler.find_evictable_client(thread.now), Some(1));
+    thread.scheduler.remove_client(1);
+    assert_eq!(thread.scheduler.find_evictable_client(thread.now), None);
+}
+
+#[test]
+fn clients_that_were_shed_together_get_their_turns_at_an_even_rate() {
+    let mut thread = Thread::with_clients(80);
+    for index in 0..80 {
+        thread.scheduler.shed_client(index, thread.now);
+        thread.scheduler.schedule_input(index, thread.now);
+    }
+    let mut turn_counts = [0; 8];
+    for client in thread.scheduler.clients.iter().map(|(_, client)| client) {
+        turn_counts[(client.compute_deadline() - thread.now).as_millis() as usize / 100] += 1;
+    }
+    assert!(
+        turn_counts.iter().all(|count| (8..=12).contains(count)),
+        "{turn_counts:?}"
+    );
 }
