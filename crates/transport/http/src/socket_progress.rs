@@ -3,6 +3,9 @@
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
+/// The kernel measures [`SocketProgress::input_idle_time`] in ticks of up to 10 ms, and repairs a tick counter
+/// that has fallen 5 ticks behind.
+pub const MAX_CLOCK_LAG: Duration = Duration::from_millis(60);
 /// The value of `tcpi_state` after a reset.
 const TCP_CLOSE: u8 = 7;
 
@@ -18,6 +21,8 @@ pub struct SocketProgress {
     pub max_segment_bytes: u64,
     /// The total time for which the peer's receive window has held back output.
     pub window_limited_time: Duration,
+    /// The time since the last bytes of input arrived.
+    pub input_idle_time: Duration,
 }
 
 impl SocketProgress {
@@ -47,6 +52,7 @@ impl SocketProgress {
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             jitter: Duration::from_micros(info.tcpi_rttvar.into()),
             window_limited_time: Duration::from_micros(info.tcpi_rwnd_limited),
+            input_idle_time: Duration::from_millis(info.tcpi_last_data_recv.into()),
             max_segment_bytes: info.tcpi_snd_mss.into(),
         })
     }
@@ -54,8 +60,9 @@ impl SocketProgress {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
+    use std::time::Instant;
 
     use super::*;
 
@@ -69,5 +76,22 @@ mod tests {
         let progress = SocketProgress::read_from(&socket).unwrap();
         assert!(progress.acknowledged_bytes < progress.written_bytes);
         assert!(progress.written_bytes <= written_bytes as u64);
+    }
+
+    #[test]
+    fn idle_time_of_the_input_counts_from_its_last_bytes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        let delay = 3 * MAX_CLOCK_LAG;
+        for _ in 0..2 {
+            let start_time = Instant::now();
+            client.write_all(b"a").unwrap();
+            socket.read_exact(&mut [0]).unwrap();
+            std::thread::sleep(delay);
+            let idle_time = SocketProgress::read_from(&socket).unwrap().input_idle_time;
+            assert!(idle_time <= start_time.elapsed() + MAX_CLOCK_LAG);
+            assert!(idle_time >= delay - MAX_CLOCK_LAG);
+        }
     }
 }
