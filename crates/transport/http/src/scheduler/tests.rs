@@ -1,5 +1,5 @@
 use super::*;
-use crate::Applicant;
+use crate::{Applicant, Round};
 
 const INTERVAL: Duration = Duration::from_millis(333);
 const LARGE_BODY: TurnReport = TurnReport {
@@ -57,6 +57,16 @@ impl Thread {
         }
     }
 
+    /// Adds a ClientHello that finds too many first requests to be served like one.
+    fn add_queued_hello(&mut self) {
+        let index = self.scheduler.add_client(true, self.now);
+        self.add_arrivals(MAX_EXPECTED_COUNT, false);
+        self.scheduler.schedule_input(index, self.now);
+        (1..=MAX_EXPECTED_COUNT)
+            .rev()
+            .for_each(|offset| self.scheduler.remove_client(index + offset));
+    }
+
     /// The first `count` clients take `busy_percent` of the thread for 8 s.
     fn measure_load(&mut self, count: usize, busy_percent: u64) {
         for _ in 0..80 {
@@ -94,7 +104,7 @@ impl Thread {
 
 #[test]
 fn round_waits_for_the_previous_one_and_then_preempts_it_by_seniority() {
-    for (elapsed_ms, expected) in [(99, [1, 0, 2]), (100, [2, 1, 0])] {
+    for (elapsed_ms, expected) in [(199, [1, 0, 2]), (200, [2, 1, 0])] {
         let mut thread = Thread::with_clients(3);
         thread.start_round(0, &[0, 2, 1]);
         assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
@@ -137,7 +147,7 @@ fn client_that_is_behind_gets_a_further_body_in_the_same_round() {
 fn arrivals_follow_admitted_clients_and_long_handshake_queue_is_served_newest_first() {
     for (elapsed_ms, expected) in [(300, [0, 3, 1, 2]), (1400, [2, 0, 3, 1])] {
         let mut thread = Thread::with_clients(1);
-        thread.add_arrivals(1, true);
+        thread.add_queued_hello();
         thread.work_for(elapsed_ms);
         thread.add_arrivals(1, true);
         thread.add_arrivals(1, false);
@@ -219,7 +229,7 @@ fn few_costly_connections_leave_room_unless_they_fill_the_thread() {
 
 #[test]
 fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() {
-    for (has_spare_server, waits_ms) in [(false, &[666, 333][..]), (true, &[500])] {
+    for (has_spare_server, waits_ms) in [(false, &[666, 666][..]), (true, &[666])] {
         let mut thread = Thread::with_clients(1);
         thread.scheduler.has_spare_server = has_spare_server;
         thread.start_round(0, &[0]);
@@ -248,7 +258,7 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
     thread.scheduler.has_spare_server = true;
     for has_refused in [true, false] {
         thread.start_round(0, &[0]);
-        thread.work_for(500);
+        thread.work_for(666);
         if !has_refused {
             // It has nowhere to go, so it is shed only when it is late again.
             thread.serve_turn(TurnReport {
@@ -256,7 +266,7 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
                 ..TurnReport::default()
             });
             assert!(thread.scheduler.get_seniority(0).is_some());
-            thread.work_for(500);
+            thread.work_for(666);
         }
         let turn = thread.scheduler.poll_turn(thread.now).unwrap();
         assert_eq!(thread.scheduler.get_seniority(0), None);
@@ -333,4 +343,36 @@ fn senior_client_that_takes_far_more_than_its_share_yields() {
     };
     let position = (0..100).position(|_| thread.serve_turn(report).unwrap().index == 0);
     assert_eq!(position, Some(9));
+}
+
+#[test]
+fn only_a_client_that_was_promised_nothing_is_evicted() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.schedule_input(0, thread.now);
+    thread.add_queued_hello();
+    let expected_index = thread.scheduler.add_client(true, thread.now);
+    thread.scheduler.expect_client(expected_index);
+    thread.scheduler.schedule_input(expected_index, thread.now);
+    assert_eq!(thread.scheduler.find_evictable_client(thread.now), None);
+    thread.work_for(400);
+    assert_eq!(thread.scheduler.find_evictable_client(thread.now), Some(1));
+    thread.scheduler.remove_client(1);
+    assert_eq!(thread.scheduler.find_evictable_client(thread.now), None);
+}
+
+#[test]
+fn clients_that_were_shed_together_get_their_turns_at_an_even_rate() {
+    let mut thread = Thread::with_clients(80);
+    for index in 0..80 {
+        thread.scheduler.shed_client(index, thread.now);
+        thread.scheduler.schedule_input(index, thread.now);
+    }
+    let mut turn_counts = [0; 8];
+    for client in thread.scheduler.clients.iter().map(|(_, client)| client) {
+        turn_counts[(client.compute_deadline() - thread.now).as_millis() as usize / 100] += 1;
+    }
+    assert!(
+        turn_counts.iter().all(|count| (8..=12).contains(count)),
+        "{turn_counts:?}"
+    );
 }
