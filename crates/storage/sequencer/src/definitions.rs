@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use livetier_timeline::{Record, StreamDefinition, SupersededTrack, TrackDefinition, TrackId};
+use livetier_timeline::{
+    Record, StreamDefinition, SupersededTrack, TrackDefinition, TrackId, TrackKind,
+};
 
 use crate::{Conflict, Outcome, Rejection, editor::StreamEditor, parts::validate_size};
 
@@ -22,7 +24,9 @@ impl StreamEditor<'_> {
         }
         let existing = current.find_track(&description.name);
         self.check_not_ended(existing.unwrap_or(TrackId(0)))?;
-        self.check_lease(existing.unwrap_or(TrackId(0)), writer)?;
+        if needs_lease(description, writer) {
+            self.check_lease(existing.unwrap_or(TrackId(0)), writer)?;
+        }
         let mut definition = StreamDefinition::clone(&current);
         match existing {
             Some(track) => {
@@ -145,6 +149,11 @@ impl StreamEditor<'_> {
             superseded_tracks: superseded.into(),
         });
     }
+}
+
+/// A captioner that names no writer may describe a text track, whoever writes the audio and video.
+pub(crate) fn needs_lease(description: &TrackDefinition, writer: &str) -> bool {
+    description.kind != TrackKind::Text || !writer.is_empty()
 }
 
 /// Only such a change, or one of the label, may apply within a DASH period. dash.js stops loading a track whose language,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Outcome, Predecessor, Rejection, Sequencer, Tombstone,
+    definitions::needs_lease,
     editor::StreamState,
     get_next_position,
     names::{Target, Write},
@@ -253,8 +254,9 @@ fn describe_stream_access(stream: &Stream, state: &StreamState, command: &Comman
             writer,
             ..
         } => {
-            access.is_harmless =
-                lacks_lease(writer) || stream.definition.tracks.contains(description);
+            access.needs_writer = needs_lease(description, writer);
+            access.is_harmless = (access.needs_writer && lacks_lease(writer))
+                || stream.definition.tracks.contains(description);
             access.overwrites = Some(Target::Description(description.name.clone()));
         }
         Command::InsertGaps { writer, .. } => access.is_harmless = lacks_lease(writer),
