@@ -1,12 +1,15 @@
 //! Copies a range of complete segments from a stream, and joins such ranges beyond any rewind window.
 
-use std::{cmp::Ordering, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyChange, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackChange};
+use crate::{
+    KeyChange, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackChange,
+    track::infer_decode_time,
+};
 
-/// The segments with the numbers `msns` of every track of a stream.
+/// The segments with the numbers `msns` of every track of a stream. A track can begin later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Excerpt {
     pub msns: Range<u64>,
@@ -40,7 +43,7 @@ impl Stream {
             false => open_msns.min(),
         };
         let end_msn = end_msn.unwrap_or(0);
-        let start_msn = (begun_tracks().filter_map(get_first_msn).max()).unwrap_or(0);
+        let start_msn = (begun_tracks().filter_map(get_first_msn).min()).unwrap_or(0);
         let start_msn = start_msn.min(end_msn);
         let msns = start_msn..end_msn.min(start_msn.saturating_add(max_count));
         let stream = Self {
@@ -58,8 +61,7 @@ impl Excerpt {
     pub fn append_excerpt(&mut self, later: &Self) -> Result<(), JoinError> {
         self.check_continuation(later)?;
         let (stream, msns) = (&mut self.stream, self.msns.end..later.msns.end);
-        let reference = stream.tracks[0].clone();
-        (stream.tracks).resize_with(later.stream.tracks.len(), || reference.copy_as_gaps());
+        (stream.tracks).resize_with(later.stream.tracks.len(), Track::default);
         for (track, later_track) in stream.tracks.iter_mut().zip(&later.stream.tracks) {
             track.append_segments(later_track, &msns);
         }
@@ -80,33 +82,47 @@ impl Excerpt {
 
     /// Fails unless [`Self::append_excerpt`] accepts `later`.
     pub fn check_continuation(&self, later: &Self) -> Result<(), JoinError> {
-        let list_parts = |excerpt: &Self| {
-            let tracks = excerpt.stream.tracks.iter().take(self.stream.tracks.len());
-            let segments = tracks.map(|track| track.get_segment(self.msns.end.checked_sub(1)?));
-            Vec::from_iter(
-                segments.map(|segment| segment.map(|last| (last.header, last.parts.clone()))),
-            )
+        let end_msn = self.msns.end;
+        let track_pairs = (self.stream.tracks.iter().zip(&later.stream.tracks))
+            .filter(|(track, _)| track.first_msn.is_some());
+        let mut common_pairs = (track_pairs.clone())
+            .filter_map(|(track, later)| {
+                track
+                    .get_segment(end_msn - 1)
+                    .zip(later.get_segment(end_msn - 1))
+            })
+            .peekable();
+        let is_same_media = match common_pairs.peek() {
+            Some(_) => common_pairs
+                .all(|(own, other)| (own.header, &own.parts) == (other.header, &other.parts)),
+            None => later.stream.epoch == self.stream.epoch,
         };
-        let has_same_epoch = later.stream.epoch == self.stream.epoch;
-        match later.msns.start.cmp(&self.msns.end) {
-            _ if later.msns.end < self.msns.end => Err(JoinError::OtherMedia),
-            Ordering::Less if list_parts(later) == list_parts(self) => Ok(()),
-            Ordering::Equal if has_same_epoch => Ok(()),
-            Ordering::Greater if has_same_epoch => {
-                Err(JoinError::Expired(self.msns.end..later.msns.start))
-            }
-            _ => Err(JoinError::OtherMedia),
+        let has_all_tracks = later.stream.tracks.len() >= self.stream.tracks.len();
+        if !is_same_media || !has_all_tracks || later.msns.end < end_msn {
+            return Err(JoinError::OtherMedia);
+        }
+        let first_msns = track_pairs.filter_map(|(_, later)| later.first_msn);
+        match first_msns.fold(later.msns.start, u64::max) {
+            first_msn if first_msn > end_msn => Err(JoinError::Expired(end_msn..first_msn)),
+            _ => Ok(()),
         }
     }
 
-    /// Returns an ended stream whose rewind window has all the segments.
+    /// Returns an ended stream whose rewind window has all the segments. Its tracks begin together,
+    /// because players align the playlists of an ended stream at their starts.
     pub fn to_ended_stream(&self) -> Stream {
         let definition = StreamDefinition {
             window_s: u32::MAX,
             ..StreamDefinition::clone(&self.stream.definition)
         };
+        let tracks = &self.stream.tracks;
+        let reference = (tracks.iter()).find(|track| track.first_msn == Some(self.msns.start));
         Stream {
             definition: Arc::new(definition),
+            tracks: (tracks
+                .iter()
+                .map(|track| track.prepend_gaps(reference.unwrap_or(track))))
+            .collect(),
             ended: true,
             ..self.stream.clone()
         }
@@ -130,6 +146,10 @@ impl Track {
     }
 
     fn append_segments(&mut self, later: &Self, msns: &Range<u64>) {
+        if self.first_msn.is_none() {
+            *self = later.copy_segments(msns);
+            return;
+        }
         let starts = later.period_starts.iter();
         (self.period_starts).extend(starts.filter(|start| msns.contains(&start.msn)));
         let key_changes = self.key_changes.iter().cloned();
@@ -142,10 +162,23 @@ impl Track {
         }
     }
 
-    /// Returns what a track that was added later has in place of this one's segments.
-    fn copy_as_gaps(&self) -> Self {
-        let mut track = Self::default();
-        for segment in self.segments.iter() {
+    /// Returns this track with a gap for each earlier segment of `reference`.
+    fn prepend_gaps(&self, reference: &Self) -> Self {
+        let Some(first_msn) = self
+            .first_msn
+            .filter(|&msn| Some(msn) > reference.first_msn)
+        else {
+            return self.clone();
+        };
+        let mut track = Self {
+            inits: self.inits.clone(),
+            key_changes: self.key_changes.clone(),
+            part_indices: self.part_indices.start..self.part_indices.start,
+            ..Self::default()
+        };
+        for segment in
+            (reference.segments.iter()).take_while(|segment| segment.header.msn < first_msn)
+        {
             let header = SegmentHeader {
                 init: None,
                 ..segment.header
@@ -157,6 +190,25 @@ impl Track {
             }))
             .expect("the numbers of a track are contiguous");
         }
+        // The run of the first segment may have begun before the excerpt.
+        let first = &self.segments.front().expect("first_msn names a segment");
+        let init = first.header.init.filter(|_| !first.is_gap());
+        let mut start = SegmentHeader {
+            init,
+            ..first.header
+        };
+        if let Some(run_start) = self.period_starts.iter().rfind(|run| run.msn <= first_msn) {
+            infer_decode_time(&mut start, run_start);
+        }
+        track.period_starts.push(start);
+        (track.period_starts).extend(
+            self.period_starts
+                .iter()
+                .filter(|start| start.msn > first_msn),
+        );
+        self.segments
+            .iter()
+            .for_each(|segment| track.push_segment(segment.clone()));
         track
     }
 

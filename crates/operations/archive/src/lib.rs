@@ -113,13 +113,13 @@ impl Archiver<'_> {
         options: &ArchiveOptions,
         report_progress: impl Fn(Progress),
     ) -> Result<()> {
-        let copier = MediaCopier::new(self.origins, self.output, options.max_bytes_per_s);
+        let mut copier = MediaCopier::new(self.origins, self.output, options.max_bytes_per_s);
         while !self
             .archived
             .as_ref()
             .is_some_and(|archived| archived.stream.ended)
         {
-            let new_count = self.copy_excerpt(&copier).await?;
+            let new_count = self.copy_excerpt(&mut copier).await?;
             let is_due =
                 (self.checkpoint).is_none_or(|(time, _)| time.elapsed() >= CHECKPOINT_INTERVAL);
             let end_msn = self.archived.as_ref().map(|archived| archived.msns.end);
@@ -140,7 +140,7 @@ impl Archiver<'_> {
     }
 
     /// Returns the number of segments added to each track, or `None` if the stream has ended without any.
-    async fn copy_excerpt(&mut self, copier: &MediaCopier<'_>) -> Result<Option<u64>> {
+    async fn copy_excerpt(&mut self, copier: &mut MediaCopier<'_>) -> Result<Option<u64>> {
         let end_msn = self.archived.as_ref().map(|archived| archived.msns.end);
         let excerpt = self
             .origins

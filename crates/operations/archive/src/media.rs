@@ -7,7 +7,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use livetier_manifest::{MediaFile, MediaName};
 use livetier_subtitles::{render_chunk, render_section, render_webvtt_file};
-use livetier_timeline::{Epoch, Segment, Stream, TextFormat, Track, TrackDefinition, TrackKind};
+use livetier_timeline::{
+    Epoch, InitId, Segment, Stream, TextFormat, Track, TrackDefinition, TrackKind,
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until},
@@ -24,6 +26,7 @@ pub(crate) struct MediaCopier<'a> {
     max_bytes_per_s: u64,
     /// The earliest start of the next download.
     next_start: Mutex<Instant>,
+    written_sections: BTreeSet<(String, InitId)>,
 }
 
 /// One track, and where its files go.
@@ -42,12 +45,13 @@ impl<'a> MediaCopier<'a> {
             output,
             max_bytes_per_s,
             next_start: Mutex::new(Instant::now()),
+            written_sections: BTreeSet::new(),
         }
     }
 
     /// Writes the segments `msns` of every track, oldest first, into the directory of `epoch`.
     pub async fn copy_segments(
-        &self,
+        &mut self,
         stream: &Stream,
         epoch: Epoch,
         msns: Range<u64>,
@@ -55,7 +59,7 @@ impl<'a> MediaCopier<'a> {
         let tracks =
             (stream.definition.tracks.iter().zip(&stream.tracks)).map(|(definition, track)| {
                 TrackOutput {
-                    output: self.output,
+                    output,
                     epoch,
                     definition,
                     track,
@@ -73,7 +77,9 @@ impl<'a> MediaCopier<'a> {
             })
             .await?;
         for target in tracks {
-            target.write_sections(msns.clone()).await?;
+            target
+                .write_sections(msns.clone(), &mut self.written_sections)
+                .await?;
         }
         Ok(())
     }
@@ -101,11 +107,15 @@ impl<'a> MediaCopier<'a> {
 }
 
 impl TrackOutput<'_> {
-    /// Writes the sections that the segments `msns` use, except that of the segment before them.
-    async fn write_sections(self, msns: Range<u64>) -> Result<()> {
-        let get_init_id = |msn| self.track.get_segment(msn)?.header.init;
-        let mut ids = BTreeSet::from_iter(msns.clone().filter_map(get_init_id));
-        ids.retain(|&id| Some(id) != msns.start.checked_sub(1).and_then(get_init_id));
+    /// Writes the sections that the segments `msns` use, unless `written` has them.
+    async fn write_sections(
+        self,
+        msns: Range<u64>,
+        written: &mut BTreeSet<(String, InitId)>,
+    ) -> Result<()> {
+        let mut ids =
+            BTreeSet::from_iter(msns.filter_map(|msn| self.track.get_segment(msn)?.header.init));
+        ids.retain(|&id| written.insert((self.definition.name.clone(), id)));
         for (id, stored) in self.track.inits().filter(|(id, _)| ids.contains(id)) {
             let bytes = self
                 .definition

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use object_store::{
     Attribute, Attributes, Error, ObjectStore, ObjectStoreExt, PutOptions,
@@ -12,7 +12,7 @@ use object_store::{
 };
 use reqwest::Url;
 
-/// Each write is atomic, and durable when it returns.
+/// Each write is atomic, and durable when it returns. The text of the store's errors includes their causes.
 pub(crate) struct Output {
     store: Box<dyn ObjectStore>,
     /// A file system stores none.
@@ -48,7 +48,9 @@ impl Output {
     pub async fn read_file(&self, path: &str) -> Result<Option<Bytes>> {
         match async { self.store.get(&path.into()).await?.bytes().await }.await {
             Err(Error::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result.with_context(|| format!("cannot read {path}"))?)),
+            result => Ok(Some(
+                result.map_err(|error| anyhow!("cannot read {path}: {error}"))?,
+            )),
         }
     }
 
@@ -68,7 +70,7 @@ impl Output {
             .await;
         result
             .map(drop)
-            .with_context(|| format!("cannot write {path}"))
+            .map_err(|error| anyhow!("cannot write {path}: {error}"))
     }
 
     fn open_directory(path: &Path) -> Result<Self> {

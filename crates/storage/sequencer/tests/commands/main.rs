@@ -7,6 +7,7 @@ mod limits;
 mod preconditions;
 mod requests;
 mod times;
+mod window;
 
 use livetier_sequencer::{
     Command, Conflict, Outcome, PartUpload, Rejection, Sequencer, get_next_position,

@@ -1,0 +1,104 @@
+//! Media that outlives the rewind window: a longer window, and excerpts.
+
+use livetier_timeline::JoinError;
+
+use super::*;
+
+impl Fixture {
+    fn find_window_start(&self) -> u64 {
+        self.stream().copy_excerpt(None, 1).msns.start
+    }
+}
+
+#[test]
+fn longer_window_lists_no_segment_again_and_keeps_the_later_ones() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..60);
+    assert!(fixture.stream().tracks[0].first_msn() < Some(50));
+    assert_eq!(fixture.find_window_start(), 50);
+    let command = Command::ExtendWindow {
+        stream: STREAM.into(),
+        window_s: 100,
+    };
+    assert_eq!(fixture.apply_command(command.clone()), Ok(Outcome::Applied));
+    assert_eq!(fixture.apply_command(command), Ok(Outcome::Unchanged));
+    assert_eq!(fixture.find_window_start(), 50);
+    fixture.publish_segments(&[0, 1], 60..110);
+    assert_eq!(fixture.find_window_start(), 60);
+}
+
+#[test]
+fn joined_excerpts_have_the_segments_of_an_unlimited_window() {
+    let [mut fixture, mut unlimited] =
+        [20, 7200].map(|window_s| Fixture::with_tracks(&["video"; 2], window_s));
+    let mut joined = None::<livetier_timeline::Excerpt>;
+    for first_msn in (0..100).step_by(5) {
+        for fixture in [&mut fixture, &mut unlimited] {
+            fixture.publish_segments(&[0, 1], first_msn..first_msn + 5);
+            fixture.insert_discontinuity(None);
+        }
+        let excerpt = fixture
+            .stream()
+            .copy_excerpt(joined.as_ref().map(|joined| joined.msns.end - 1), 64);
+        match &mut joined {
+            Some(joined) => joined.append_excerpt(&excerpt).unwrap(),
+            None => joined = Some(excerpt),
+        }
+    }
+    let (joined, expected) = (joined.unwrap(), unlimited.stream().copy_excerpt(None, 100));
+    assert_eq!(joined.msns, 0..100);
+    for (track, expected) in joined.stream.tracks.iter().zip(&expected.stream.tracks) {
+        assert!(track.segments().iter().eq(expected.segments().iter()));
+        assert_eq!(track.period_starts(), expected.period_starts());
+    }
+}
+
+#[test]
+fn excerpt_continues_neither_across_expired_segments_nor_with_other_media() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..5);
+    let first = fixture.stream().copy_excerpt(None, 3);
+    fixture.publish_segments(&[0, 1], 5..60);
+    let later = fixture.stream().copy_excerpt(Some(2), 64);
+    assert_eq!(
+        first.check_continuation(&later),
+        Err(JoinError::Expired(3..later.msns.start))
+    );
+
+    let mut other = Fixture::new();
+    other.publish_segments(&[0, 1], 0..1);
+    other.insert_discontinuity(None);
+    other.publish_segments(&[0, 1], 1..5);
+    let later = other.stream().copy_excerpt(Some(2), 64);
+    assert_eq!(first.check_continuation(&later), Err(JoinError::OtherMedia));
+}
+
+/// A text track is added with only the latest 300 segments.
+#[test]
+fn track_that_begins_late_gets_gaps_and_shortens_no_excerpt() {
+    let mut fixture = Fixture::with_tracks(&["video"], 7200);
+    fixture.publish_segments(&[0], 0..400);
+    let earlier = fixture.stream().copy_excerpt(None, 1000);
+    let description =
+        serde_json::json!({"name": "en", "kind": "text", "codecs": "wvtt", "bandwidth": 1000});
+    let command = Command::PutTrack {
+        stream: STREAM.into(),
+        description: serde_json::from_value(description).unwrap(),
+        from_msn: None,
+        writer: "a".into(),
+    };
+    fixture.apply_command(command).unwrap();
+    fixture.publish_segments(&[0], 400..410);
+    assert!(fixture.stream().tracks[1].first_msn() > Some(64));
+    for mut joined in [earlier, fixture.stream().copy_excerpt(None, 64)] {
+        while joined.msns.end < 409 {
+            let later = fixture.stream().copy_excerpt(Some(joined.msns.end - 1), 64);
+            joined.append_excerpt(&later).unwrap();
+        }
+        for track in joined.to_ended_stream().tracks {
+            let msns = track.segments().iter().map(|segment| segment.header.msn);
+            assert!(msns.eq(0..joined.msns.end));
+            assert!(!track.get_segment(405).unwrap().is_gap());
+        }
+    }
+}
