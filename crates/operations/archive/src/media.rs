@@ -56,6 +56,7 @@ impl<'a> MediaCopier<'a> {
         epoch: Epoch,
         msns: Range<u64>,
     ) -> Result<()> {
+        let output = self.output;
         let tracks =
             (stream.definition.tracks.iter().zip(&stream.tracks)).map(|(definition, track)| {
                 TrackOutput {
