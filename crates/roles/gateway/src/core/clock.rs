@@ -1,5 +1,7 @@
 //! A stream's view of the cluster clock, and the time for which the origins have been reachable.
 
+use std::ops::Range;
+
 use livetier_sequencer::sources::ClusterClock;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,12 @@ const REACHABLE_US: i64 = 400_000;
 /// The time in a slower reply may be that much too early, as after a pause of the gateway.
 const MAX_ROUND_TRIP_US: i64 = 400_000;
 const MAX_STORED_SHIFTS: usize = 8;
+/// No delay of a reply explains a larger correction of a synchronized clock.
+const MIN_STEP_US: i64 = 2 * MAX_ROUND_TRIP_US;
+
+/// For consecutive processes that have had no reply: the first reading of each, and for how long the
+/// gateway was down before it. The newest is last, and unused entries are 0.
+type Downtimes = [(i64, i64); 4];
 
 /// Until an origin has answered, the clock continues from its highest stored value. That is a lower
 /// bound, which the first reply corrects by a [`TimeShift`].
@@ -21,6 +29,9 @@ pub(crate) struct StreamClock {
     /// The first reading that earlier processes have left uncorrected, and for how long the wall
     /// clock says that the gateway was down after them.
     inherited_estimate: Option<(i64, i64)>,
+    earlier_downtimes: Downtimes,
+    /// The readings before and after the latest step of the cluster clock.
+    pub step_us: Option<Range<i64>>,
     /// A reply was too slow to correct the estimates. The next one does, however slow.
     has_slow_reply: bool,
     shifts: Vec<TimeShift>,
@@ -36,6 +47,7 @@ pub(crate) struct StoredClock {
     pub time_us: i64,
     wall_us: i64,
     estimated_from_us: Option<i64>,
+    downtimes: Downtimes,
     /// The latest corrections, which the spool's earlier files lack.
     pub shifts: Vec<TimeShift>,
 }
@@ -48,6 +60,8 @@ pub(crate) struct TimeShift {
     until_us: i64,
     pub delta_us: i64,
     inherited_estimate: Option<(i64, i64)>,
+    #[serde(default)]
+    earlier_downtimes: Downtimes,
 }
 
 impl StreamClock {
@@ -61,6 +75,8 @@ impl StreamClock {
             clock,
             estimated_from_us: Some(start_us),
             inherited_estimate: stored.estimated_from_us.zip(Some(downtime_us.max(0))),
+            earlier_downtimes: stored.downtimes,
+            step_us: None,
             has_slow_reply: false,
             shifts: stored.shifts.clone(),
             replied_at_running_us: None,
@@ -70,7 +86,20 @@ impl StreamClock {
 
     pub fn to_stored(&self, time: Time) -> StoredClock {
         let inherited_from_us = self.inherited_estimate.map(|(from_us, _)| from_us);
+        let mut downtimes = Downtimes::default();
+        if let Some(((_, downtime_us), from_us)) =
+            self.inherited_estimate.zip(self.estimated_from_us)
+        {
+            let [oldest, second, third, newest] = self.earlier_downtimes;
+            downtimes = [
+                (second.0, oldest.1 + second.1),
+                third,
+                newest,
+                (from_us, downtime_us),
+            ];
+        }
         StoredClock {
+            downtimes,
             time_us: self.get_time_us(time),
             wall_us: time.wall_us,
             estimated_from_us: inherited_from_us.or(self.estimated_from_us),
@@ -126,11 +155,15 @@ impl StreamClock {
             return None;
         }
         self.clock.raise(time.monotonic_us, sent_at_us);
+        if self.is_synchronized() && sent_at_us - previous_us >= MIN_STEP_US {
+            self.step_us = Some(previous_us..sent_at_us);
+        }
         let shift = TimeShift {
             from_us: self.estimated_from_us.take()?,
             until_us: previous_us,
             delta_us: self.get_time_us(time) - previous_us,
             inherited_estimate: self.inherited_estimate.take(),
+            earlier_downtimes: std::mem::take(&mut self.earlier_downtimes),
         };
         if self.shifts.len() == MAX_STORED_SHIFTS {
             self.shifts.remove(0);
@@ -155,6 +188,10 @@ impl TimeShift {
     pub fn apply_to_arrival(self, time_us: &mut i64) {
         match self.inherited_estimate {
             Some((from_us, downtime_us)) if (from_us..self.from_us).contains(time_us) => {
+                let later =
+                    (self.earlier_downtimes.iter()).filter(|(start_us, _)| *time_us < *start_us);
+                let downtime_us =
+                    downtime_us + later.map(|(_, duration_us)| duration_us).sum::<i64>();
                 *time_us += (self.delta_us - downtime_us).max(0);
             }
             _ => self.apply_to(time_us),

@@ -31,6 +31,10 @@ pub(crate) struct Forwarder {
     next_heartbeat_at_us: i64,
     /// The origins may count this gateway as one that receives the stream.
     pub is_registered: bool,
+    /// The oldest arrival of media that is not in the spool yet, and limits the watermark.
+    pub held_since_us: Option<i64>,
+    /// See [`AppendRequest::clock_step_us`].
+    pub clock_step_us: Option<Range<i64>>,
     /// The following fields are from the reply to this call, which is the latest that has one.
     status_call: CallId,
     limits: Option<StreamLimits>,
@@ -195,10 +199,13 @@ impl Forwarder {
 
     fn start_call(
         &mut self,
-        request: AppendRequest,
+        mut request: AppendRequest,
         kind: CallKind,
         bodies: Vec<bytes::Bytes>,
     ) -> Action {
+        request.complete_at_us =
+            (request.complete_at_us).min(self.held_since_us.unwrap_or(i64::MAX));
+        request.clock_step_us.clone_from(&self.clock_step_us);
         let (id, source) = (self.next_call, request.source.clone());
         self.next_call += 1;
         self.is_registered = true;

@@ -210,6 +210,12 @@ impl Request {
         Some((run, runs.named.find_lookup_source(run, lacks_section)?))
     }
 
+    /// Returns the arrival of the first item that waits for the first lookup of its run.
+    pub fn find_held_arrival_us(&self, runs: &Runs) -> Option<i64> {
+        runs.named.find_lookup_source(self.run.as_deref()?, false)?;
+        Some(self.items.front()?.1)
+    }
+
     /// Whether the request may still bring the samples of `hole_us`, which `next` follows.
     pub fn may_fill_hole(&self, hole_us: &Range<i64>, next: &FragmentInfo) -> bool {
         let binding = self.binding.as_ref();

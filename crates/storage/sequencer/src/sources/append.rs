@@ -157,6 +157,8 @@ impl StreamSources {
         }
         let report: &mut GatewayReport = self.gateways.entry(request.gateway.clone()).or_default();
         (report.received_at_us, report.clock_ms) = (now_us, clock_ms);
+        let step_us = (request.clock_step_us.as_ref()).map(|step_us| (step_us.start, step_us.end));
+        report.clock_step_us = report.clock_step_us.max(step_us);
         if is_complete {
             report.complete_at_us = report.complete_at_us.max(request.complete_at_us);
         }
@@ -182,6 +184,9 @@ impl AppendRequest {
         validate_time("sent_at_us", self.sent_at_us)?;
         validate_time("started_at_us", self.started_at_us)?;
         validate_time("complete_at_us", self.complete_at_us)?;
+        let mut steps_us =
+            (self.clock_step_us.iter()).flat_map(|step_us| [step_us.start, step_us.end]);
+        steps_us.try_for_each(|time_us| validate_time("clock_step_us", time_us))?;
         check_count("tracks of the request", self.tracks.len(), MAX_TRACKS)?;
         let part_count = self.tracks.iter().map(|append| append.parts.len()).sum();
         check_count("parts of the request", part_count, MAX_APPEND_PARTS)?;

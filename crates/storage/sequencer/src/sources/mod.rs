@@ -81,6 +81,8 @@ pub struct GatewayReport {
     pub received_at_us: i64,
     sent_at_us: i64,
     clock_ms: u64,
+    /// The start and the end of the latest [`AppendRequest::clock_step_us`].
+    clock_step_us: Option<(i64, i64)>,
 }
 
 impl Sequencer {

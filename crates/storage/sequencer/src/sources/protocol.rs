@@ -24,6 +24,10 @@ pub struct AppendRequest {
     pub gateway: String,
     /// The sender's cluster clock.
     pub sent_at_us: i64,
+    /// The sender's readings before and after a reply last made its synchronized clock step. The
+    /// times up to the first are that much behind those of a gateway that has only had the new time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_step_us: Option<Range<i64>>,
     /// No later than the arrival of the run's first request at the sender.
     pub started_at_us: i64,
     /// All media of `stream`, in any source, that reached the sender before this time is either

@@ -202,9 +202,8 @@ fn locked_encoder_needs_its_own_key_frame() {
     );
     assert_eq!(
         fixture.describe_track("a0"),
-        "A0-20 A20-40 A40-61 A61-68 B68-81 B81-98 B98-119"
+        "A0-20 A20-40 A40-61 A61-68 - B78-98 B98-119"
     );
-    assert_eq!(measure_skip_us(&fixture, "a0"), 0);
 }
 
 #[test]
@@ -437,10 +436,10 @@ fn locked_encoder_that_cuts_its_audio_differently_follows_a_gap_in_all_tracks() 
     let fixture = run_encoders(&[create_locked_encoder("A", "g1", 0..7000, 0), partner], 13);
     assert_eq!(
         fixture.describe_track("v0"),
-        "A0-20 A20-40 A40-60 A60-68 - - B80-100 B100-120"
+        "A0-20 A20-40 A40-60 A60-68 - B80-100 B100-120"
     );
     let description = fixture.describe_track("a0");
-    assert!(description.contains("-68 - B69-81 B81-"), "{description}");
+    assert!(description.contains("-68 - B78-"), "{description}");
 }
 
 #[test]

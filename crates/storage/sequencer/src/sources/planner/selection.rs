@@ -114,9 +114,11 @@ impl<'a> Planner<'a> {
         }
         if let Some((grid, _)) = locked
             && let Some(decision) =
-                (self.plan_locked_switch(grid, start.id, start.source)).or_else(|| {
-                    continues_any_track(grid, start.source).then(|| continue_with(grid, start.id))
-                })
+                (self.plan_locked_switch(grid, (start.id, start.source), start.key_frame_us))
+                    .or_else(|| {
+                        continues_any_track(grid, start.source)
+                            .then(|| continue_with(grid, start.id))
+                    })
         {
             return Some(decision);
         }
@@ -169,6 +171,8 @@ impl<'a> Planner<'a> {
             && inputs.get_watermark_us(source) < start.arrived_at_us;
         is_forwarded
             && !has_backlog
+            && !(self.get_previous_source())
+                .is_some_and(|previous| inputs.awaits_clock_step(previous))
             && (!is_tied
                 || inputs.has_waited(source, last_at_us, inputs.get_timeout_us(source, source)))
             && !inputs.awaits_unknown_gateway(first_at_us)
@@ -378,11 +382,14 @@ impl<'a> Planner<'a> {
     fn get_published_at_us(&self, source: &Source) -> i64 {
         if !self.has_direct_parts() {
             // A part inside the published media can have arrived after its end.
-            return (self.state.publication.as_ref()).map_or(0, |old| {
+            let time_us = (self.state.publication.as_ref()).map_or(0, |old| {
                 let times_us = old.cursors.values().map(|cursor| cursor.last.arrived_at_us);
                 (times_us.max())
                     .filter(|_| old.cursors.len() == self.stream.iter_media_tracks().count())
                     .unwrap_or(old.published_at_us)
+            });
+            return (self.get_previous_source()).map_or(time_us, |previous| {
+                self.inputs.convert_arrival(time_us, previous, source)
             });
         }
         let time_us = self.inputs.sequencer.sources.clock_us - self.get_idle_us();

@@ -137,7 +137,10 @@ impl<'a> Planner<'a> {
     /// Whether `selected` has been silent for so long, or is so far behind, that `successor` should replace it.
     fn is_overdue(&self, selected: &Source, successor: &Source) -> bool {
         let inputs = &self.inputs;
-        let timeout_us = inputs.get_timeout_us(selected, successor);
+        // Two stalls look like bursts of several segments, which a steadier successor need not await.
+        let limit_us = inputs.get_interval_us(successor).max(inputs.max_segment_us);
+        let timeout_us =
+            inputs.get_interval_us(selected).min(limit_us) + successor.get_takeover_delay_us();
         let silence_us =
             inputs.get_watermark_us(selected) - selected.get_last_arrival_us().unwrap_or(0);
         // A gateway that forwards both runs reports the backlog of the earlier one.

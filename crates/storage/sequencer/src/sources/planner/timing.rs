@@ -54,6 +54,33 @@ impl Inputs<'_> {
         lowest_us.max(highest_us - STUCK_BACKLOG_US)
     }
 
+    /// Whether the log's time has just stepped, and a gateway of `source` has yet to report whether
+    /// its own clock did.
+    pub(super) fn awaits_clock_step(&self, source: &Source) -> bool {
+        let mut reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
+        self.is_reconnecting()
+            && reports.any(|report| {
+                !report.is_idle
+                    && report.received_at_us >= self.entry.unreachable_at_us - REPORT_TIMEOUT_US
+                    && report.sent_at_us < self.sequencer.sources.resumed_at_us
+            })
+    }
+
+    /// Converts the arrival `time_us` of `source` to the clock of the gateways of `other`. The result
+    /// is never earlier, since a gateway may not have reported its step yet.
+    pub(super) fn convert_arrival(&self, time_us: i64, source: &Source, other: &Source) -> i64 {
+        let [step_us, other_step_us] = [source, other].map(|source| {
+            let reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
+            let steps_us = reports.filter_map(|report| report.clock_step_us);
+            let later_us = steps_us.filter(|(from_us, _)| time_us <= *from_us);
+            later_us
+                .map(|(from_us, to_us)| to_us - from_us)
+                .max()
+                .unwrap_or(0)
+        });
+        time_us + (step_us - other_step_us).max(0)
+    }
+
     /// Whether a gateway of `source` still sends requests.
     pub(super) fn has_reporting_gateway(&self, source: &Source) -> bool {
         let mut reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
