@@ -27,6 +27,7 @@ import tempfile
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urljoin
 
 from preconditions import REVISION_HEADER, add_precondition
 
@@ -443,7 +444,11 @@ class Cluster:
             client.close()
 
     async def fetch_from_edge(self, edge: str, path: str, **options) -> Response:
-        return await self.send_once(self.ports[edge] + 1, path, **options)
+        """Follows the redirect of a media playlist whose limits have risen."""
+        response = await self.send_once(self.ports[edge] + 1, path, **options)
+        if response.status == 307 and ".m3u8" in path:
+            return await self.fetch_from_edge(edge, urljoin(path, response.headers["location"]), **options)
+        return response
 
     async def is_ready(self, name: str) -> bool:
         return (await self.send_once(self.ports[name] + 4, "/readyz", timeout_s=1)).status == 200

@@ -34,7 +34,7 @@ EDGE_SETTINGS = f'[edge]\nthreads = 1\nhls_js_path = "{WEB_DIRECTORY}/node_modul
 EPOCH_OFFSET_S = time.time() - get_time()
 
 
-def start_encoder(cluster: Cluster, stream="final", first_frame_number=0, heights=(90, 72)) -> subprocess.Popen:
+def start_encoder(cluster: Cluster, stream="final", first_frame_number=0, heights=(90, 72), segment_s=2, fragment_s=0.333) -> subprocess.Popen:
     """Runs the ffmpeg command of docs/encoders.md. Each frame shows its number as 20 vertical bars."""
     bars = f"geq=lum='255*mod(floor((N+{first_frame_number})/pow(2,X)),2)':cb=128:cr=128"
     source = f"color=s=20x2:r={FRAME_RATE},{bars},scale=160:90:flags=neighbor[out0];sine=r=48000[out1]"
@@ -43,8 +43,8 @@ def start_encoder(cluster: Cluster, stream="final", first_frame_number=0, height
         for index, height in enumerate(heights)
     )
     options = (
-        f"{ladder} -c:v libx264 -preset ultrafast -tune zerolatency -g 60 -sc_threshold 0 -threads 1 -map 0:a -c:a aac"
-        " -f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration -frag_duration 0.333 -use_timeline 0"
+        f"{ladder} -c:v libx264 -preset ultrafast -tune zerolatency -g {segment_s * FRAME_RATE} -sc_threshold 0 -threads 1 -map 0:a -c:a aac"
+        f" -f dash -streaming 1 -ldash 1 -seg_duration {segment_s} -frag_type duration -frag_duration {fragment_s} -use_timeline 0"
         " -format_options movflags=+cmaf -method PUT -ignore_io_errors 1 -http_opts"
     )
     command = [

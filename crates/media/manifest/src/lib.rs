@@ -21,6 +21,7 @@ mod listing;
 mod media_playlist;
 mod multivariant;
 mod paths;
+mod raised_limits;
 mod renditions;
 mod steering;
 mod subtitles;
@@ -36,4 +37,5 @@ pub use paths::{
     MediaFile, MediaName, NameStatus, TrackFile, format_media_path, format_part_path,
     parse_decimal, parse_identifier,
 };
+pub use raised_limits::RaisedLimits;
 pub use steering::{Delivery, Pathway, PathwayClone, SteeringManifest};

@@ -32,6 +32,7 @@ pub struct StreamListing {
     pub epoch: Epoch,
     pub name: Arc<str>,
     pub definition: Arc<StreamDefinition>,
+    pub raised_limits: Option<crate::RaisedLimits>,
     pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
     /// In the order of the definition.
     pub tracks: Vec<Arc<TrackListing>>,
@@ -99,6 +100,7 @@ impl StreamListing {
             epoch: stream.epoch,
             name: stream.name.clone(),
             definition: stream.definition.clone(),
+            raised_limits: crate::RaisedLimits::from_stream(stream),
             superseded_tracks: stream.superseded_tracks.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
@@ -118,6 +120,7 @@ impl StreamListing {
             epoch: self.epoch,
             name: self.name.clone(),
             definition: self.definition.clone(),
+            raised_limits: self.raised_limits,
             superseded_tracks: self.superseded_tracks.clone(),
             tracks: self.tracks.clone(),
             incarnations: self.incarnations.clone(),

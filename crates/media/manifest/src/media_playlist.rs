@@ -10,7 +10,7 @@ use livetier_timeline::{
 };
 
 use crate::{
-    Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
+    Date, Document, MediaFile, MediaName, Span, StreamListing, TrackListing,
     document::Fragment,
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
@@ -114,7 +114,7 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
                 text,
                 "#EXT-X-RENDITION-REPORT:URI=\"../{}/{}\",LAST-MSN={},LAST-PART={}\n",
                 stream.definition.tracks[index].name,
-                TrackFile::Playlist(span),
+                stream.format_playlist_name(span),
                 last.msn,
                 last.part,
             );

@@ -3,7 +3,7 @@
 use livetier_timeline::{CaptionService, TrackDefinition, TrackId, TrackKind, VideoRange};
 
 use crate::{
-    Delivery, Span, StreamListing, TrackFile,
+    Delivery, Span, StreamListing,
     renditions::{
         Group, OfferedTrack, Rendition, find_groups, get_characteristics, has_same_content,
         list_offered_tracks,
@@ -62,7 +62,7 @@ pub(crate) fn format_playlist_uri(
         "{base_url}{}/{}/{}",
         stream.epoch,
         track.name,
-        TrackFile::Playlist(span)
+        stream.format_playlist_name(span)
     )
 }
 

@@ -42,6 +42,9 @@ pub struct Stream {
     pub ended: bool,
     /// Oldest first.
     pub superseded_tracks: Arc<[SupersededTrack]>,
+    /// The target duration or the part target is no longer that with which the stream was created.
+    #[serde(default)]
+    pub has_raised_limits: bool,
     /// In the order of their records.
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pub events: Arc<[ListedEvent]>,
@@ -172,6 +175,7 @@ impl Timeline {
                     tracks: vec![Track::default(); definition.tracks.len()],
                     ended: false,
                     superseded_tracks: Arc::default(),
+                    has_raised_limits: false,
                     events: Arc::default(),
                 };
                 self.epochs.insert(name.clone(), *epoch);
@@ -230,6 +234,11 @@ impl Timeline {
                     ..Track::default()
                 };
                 stream.tracks.resize(definition.tracks.len(), added_track);
+                let get_limits = |definition: &StreamDefinition| {
+                    (definition.target_duration_s, definition.part_target_us())
+                };
+                stream.has_raised_limits |=
+                    get_limits(definition) != get_limits(&stream.definition);
                 stream.definition = definition.clone();
                 stream.superseded_tracks = superseded_tracks.clone();
             }
@@ -353,6 +362,7 @@ impl Stream {
                 .collect(),
             ended: self.ended,
             superseded_tracks: self.superseded_tracks.clone(),
+            has_raised_limits: self.has_raised_limits,
             events: self.events.clone(),
         }
     }

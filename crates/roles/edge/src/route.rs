@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use livetier_http::Request;
-use livetier_manifest::{TrackFile, parse_decimal, parse_identifier};
+use livetier_manifest::{RaisedLimits, TrackFile, parse_decimal, parse_identifier};
 use livetier_timeline::{Epoch, Position};
 use percent_encoding::percent_decode_str;
 
@@ -30,6 +30,8 @@ pub enum Resource<'a> {
         epoch: Epoch,
         track_name: &'a [u8],
         file: TrackFile,
+        /// Only a playlist has them.
+        limits: Option<RaisedLimits>,
     },
 }
 
@@ -79,7 +81,9 @@ impl<'a> Route<'a> {
             _ => {
                 let (epoch, rest) = rest.split_at_checked(16)?;
                 let (track_name, file_name) = split_component(rest.strip_prefix('/')?)?;
+                let (limits, file_name) = RaisedLimits::split_name(file_name)?;
                 Resource::Track {
+                    limits,
                     epoch: Epoch(parse_identifier(epoch.as_bytes())?),
                     track_name: track_name.as_bytes(),
                     file: TrackFile::parse(file_name.as_bytes())?,
@@ -210,7 +214,7 @@ mod tests {
         fn part_path_round_trips(stream_name in "[a-z._-]{1,20}", track_name in "[a-z0-9]{1,20}", epoch: u64, incarnation: Option<u64>, index: u64) {
             let file = TrackFile::Media(MediaName { incarnation: incarnation.map(Incarnation), file: MediaFile::Part(index), is_webvtt: index % 2 == 0 });
             let path = format!("/t/secret/live/{stream_name}/{}/{track_name}/{file}", Epoch(epoch));
-            let resource = Resource::Track { epoch: Epoch(epoch), track_name: track_name.as_bytes(), file };
+            let resource = Resource::Track { epoch: Epoch(epoch), track_name: track_name.as_bytes(), file, limits: None };
             prop_assert_eq!(Route::parse(&path), Some(Route { token: Some("secret"), stream_name: &stream_name, resource }));
         }
 

@@ -305,6 +305,7 @@ mod tests {
             name: "final".into(),
             definition: build_definition(track_count).into(),
             superseded_tracks: Default::default(),
+            has_raised_limits: false,
             tracks: vec![Default::default(); track_count],
             ended: false,
         };

@@ -4,13 +4,13 @@
 use std::{task::Poll, time::Instant};
 
 use livetier_http::{Method, Request, RequestId, Responder};
-use livetier_manifest::{Encoding, MediaFile, MediaName, PlaylistRequest, TrackFile};
+use livetier_manifest::{Encoding, MediaFile, MediaName, PlaylistRequest, RaisedLimits, TrackFile};
 use livetier_timeline::TrackId;
 
 use super::{
     Worker,
     documents::{DocumentRequest, is_dash_reload},
-    tracks::{Target, TrackRequest, push_waiter},
+    tracks::{Target, TrackRequest, push_waiter, redirect_playlist},
     view::StreamView,
 };
 use crate::{
@@ -118,13 +118,21 @@ impl Worker {
                 epoch,
                 track_name,
                 file,
+                limits,
             } => match self.view.streams.get_mut(&epoch) {
                 // The token was checked against the name, so the name must be that of the epoch.
                 Some(stream) if *stream.listing.name != *route.stream_name => {
                     Err(Refusal::NotFound)
                 }
+                Some(stream)
+                    if let TrackFile::Playlist(span) = file
+                        && limits < stream.listing.raised_limits =>
+                {
+                    redirect_playlist(stream, span, request.query, request.id, responder);
+                    Ok(Poll::Ready(()))
+                }
                 Some(stream) if let Some(track) = stream.find_track(track_name) => {
-                    parse_track_request(stream, track, file, request, context)
+                    parse_track_request(stream, track, (file, limits), request, context)
                         .map(|request| {
                             stream.report_demand(&self.shared.relay, now);
                             if is_behind(stream, track, file) {
@@ -228,7 +236,7 @@ fn wait_for_probe(confirmation: Confirmation, context: RequestContext, now: Inst
 fn parse_track_request(
     stream: &StreamView,
     track: TrackId,
-    file: TrackFile,
+    (file, limits): (TrackFile, Option<RaisedLimits>),
     request: &Request,
     context: RequestContext,
 ) -> Result<TrackRequest, Refusal> {
@@ -267,8 +275,11 @@ fn parse_track_request(
                     (true, false) => Encoding::Gzip,
                     (false, _) => Encoding::Identity,
                 },
+                limits,
                 directive,
-                needs_barrier: directive.is_none() || context.is_first_reload,
+                needs_barrier: directive.is_none()
+                    || context.is_first_reload
+                    || limits != stream.listing.raised_limits,
             }
         }
     };

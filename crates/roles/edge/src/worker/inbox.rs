@@ -89,6 +89,7 @@ mod tests {
             name: "final".into(),
             definition: build_definition(1).into(),
             superseded_tracks: Default::default(),
+            has_raised_limits: false,
             tracks: Vec::new(),
             ended: false,
         };

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use livetier_http::{RequestId, Responder};
-use livetier_manifest::{Encoding, MediaFile, MediaName, NameStatus, PlaylistRequest};
+use livetier_http::{HeaderValue, RequestId, Responder};
+use livetier_manifest::{
+    Encoding, MediaFile, MediaName, NameStatus, PlaylistRequest, RaisedLimits, Span,
+};
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId, TrackKind};
 
@@ -13,6 +15,7 @@ use super::{
     view::{StreamView, View},
 };
 use crate::{
+    heads::Response,
     range::ByteRange,
     refusal::Refusal,
     rules::{Confirmation, Decision, Directive, MEDIA_START_TIMEOUT},
@@ -38,6 +41,8 @@ pub struct TrackRequest {
 pub enum Target {
     Playlist {
         playlist: PlaylistRequest,
+        /// Those in the requested name.
+        limits: Option<RaisedLimits>,
         encoding: Encoding,
         directive: Option<Directive>,
         needs_barrier: bool,
@@ -242,6 +247,13 @@ impl TrackService {
         }
         let decision = match target {
             _ if decision != Decision::Serve => decision,
+            // The limits have risen while the request was held, or a recovery has lost their rise.
+            Target::Playlist {
+                playlist, limits, ..
+            } if limits != stream.listing.raised_limits => {
+                redirect_playlist(stream, playlist.span, "", id, responder);
+                Decision::Serve
+            }
             Target::Playlist {
                 playlist,
                 encoding,
@@ -305,6 +317,24 @@ pub fn push_waiter<T>(waiters: &mut Vec<T>, waiter: T, is_open: impl FnMut(&T) -
         waiters.reserve(waiters.len());
     }
     waiters.push(waiter);
+}
+
+/// Sends the request `id` to the current name of the playlist `span`, with `query` unless that is no
+/// valid header value.
+#[cold]
+pub fn redirect_playlist(
+    stream: &StreamView,
+    span: Span,
+    query: &str,
+    id: RequestId,
+    responder: &mut dyn Responder,
+) {
+    let name = stream.listing.format_playlist_name(span);
+    let location = (!query.is_empty())
+        .then(|| HeaderValue::try_from(format!("{name}?{query}")).ok())
+        .flatten()
+        .unwrap_or_else(|| HeaderValue::try_from(name.to_string()).expect("the name is ASCII"));
+    Response::create_redirect(location).send(id, responder);
 }
 
 fn hold_for_media(stream: &mut StreamView, request: TrackRequest, responder: &dyn Responder) {

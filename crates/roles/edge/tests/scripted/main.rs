@@ -28,6 +28,7 @@ mod playback;
 mod playlists;
 mod proxies;
 mod proxy_prefix;
+mod raised_limits;
 mod refusals;
 mod returning_viewers;
 mod stream_end;
