@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::meter::MIN_LIMIT;
+use super::protection::{Member, PROTECTED_UTILIZATION, find_rank};
 use super::queues::Class;
 use super::{Client, Scheduler, Status};
 use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
@@ -14,7 +15,9 @@ const NEW_CLIENT_UTILIZATION: f64 = 0.95;
 const WAITING_CLIENT_UTILIZATION: f64 = 0.92;
 /// The same for clients that resume, which therefore precede new ones.
 const RESUMING_CLIENT_UTILIZATION: f64 = 1.0;
-/// The same after a refusal. Such clients take any vacancy at once, also one of a fast moment.
+/// They also displace the refusals of clients that have not started, which take up to this share.
+const MAX_WAITING_SHARE: f64 = 0.05;
+/// The utilization for clients that resume after a refusal. Such clients take any vacancy at once, also one of a fast moment.
 const RETURNING_CLIENT_UTILIZATION: f64 = 0.95;
 /// At most this share of the limit may be starting. Their first second then takes the whole thread.
 const MAX_STARTING_SHARE: f64 = 0.3;
@@ -84,6 +87,16 @@ impl Client {
         self.connection_count * usize::from(self.is_new && self.is_starting(now))
     }
 
+    pub(super) fn to_member(&self, now: Instant) -> Option<Member> {
+        match self.status {
+            Status::Admitted(Seniority(rank)) => Some(Member {
+                rank,
+                is_established: self.is_established(now),
+            }),
+            _ => None,
+        }
+    }
+
     /// Whether it is still here after it was told of a recent shedding.
     pub(super) fn has_stayed(&self, now: Instant) -> bool {
         (self.refusal_time).is_some_and(|time| now < time + MIN_REFUSAL_SPACING)
@@ -136,7 +149,7 @@ impl Scheduler {
             });
         let client = &mut self.clients[index];
         if let Some(seniority) = seniority {
-            if !matches!(client.status, Status::Shed | Status::Interrupted) {
+            if !client.is_interrupted() {
                 client.first_load_end_time = now + STARTUP_DURATION;
             }
             (client.status, client.was_late) = (Status::Admitted(seniority), false);
@@ -149,7 +162,7 @@ impl Scheduler {
             self.admission.admitted_count += 1;
         } else {
             client.status = match applicant {
-                _ if matches!(client.status, Status::Shed | Status::Interrupted) => client.status,
+                _ if client.is_interrupted() => client.status,
                 Applicant::New => Status::Refused,
                 _ => Status::Interrupted,
             };
@@ -181,32 +194,44 @@ impl Scheduler {
         let loop_time = self.advance_clock(now);
         self.meter.record_loop_time(loop_time);
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
-        let (mut admitted_count, mut established_count, mut total_usage) = (0, 0, 0);
+        let (mut members, mut total_usage) = (Vec::with_capacity(self.admission.admitted_count), 0);
         self.admission.starting_count = 0;
         for (_, client) in &mut self.clients {
-            if client.is_admitted() && now < client.turn_time + ACTIVITY_TIMEOUT {
-                admitted_count += 1;
+            if now < client.turn_time + ACTIVITY_TIMEOUT {
+                members.extend(client.to_member(now));
                 self.admission.starting_count += client.count_startups(now);
-                established_count += usize::from(client.is_established(now));
             }
             if is_new_period {
                 total_usage += std::mem::take(&mut client.usage);
             }
         }
+        let admitted_count = members.len();
+        let established_count = members
+            .iter()
+            .filter(|member| member.is_established)
+            .count();
         self.admission.admitted_count = admitted_count;
         if is_new_period {
             let mean_usage = total_usage / admitted_count.max(1) as u64;
             self.admission.usage_allowance = MIN_USAGE_ALLOWANCE.max(MAX_USAGE_FACTOR * mean_usage);
             self.admission.usage_period_start = now;
         }
-        self.meter.finish_sample(established_count, admitted_count);
+        let times = self.meter.finish_sample(established_count, admitted_count);
+        self.protection.finish_sample(times, &mut members);
+        if self.can_clients_move()
+            && let Some(capacity) = self.protection.find_lasting_capacity()
+            && let Some(rank) = find_rank(&mut members, capacity)
+        {
+            self.shed_junior_clients(rank, now);
+        }
         self.link.finish_sample(self.meter.get_write_rates(), now);
         if is_new_period {
             tracing::trace!(
                 load = ?self.get_load(now),
                 established_count,
                 shed_total = self.admission.shed_total,
-                handshake_count = self.queues.count_members(Class::Handshake),
+                handshake_count = self.queues.count_members(&[Class::Handshake]),
+                protected_limit = self.protection.limit,
                 estimate = ?self.meter.estimate,
                 link_bytes_per_s = self.link.estimated_bytes_per_s,
             );
@@ -228,6 +253,26 @@ impl Scheduler {
         self.meter.record_shedding();
     }
 
+    /// Tells the clients from `first_rank` on to move, before they have used their reserve.
+    fn shed_junior_clients(&mut self, first_rank: Instant, now: Instant) {
+        let juniors = self.clients.iter().filter(|(_, client)| {
+            (client.to_member(now)).is_some_and(|member| member.rank >= first_rank)
+                && !client.has_stayed(now)
+        });
+        for index in Vec::from_iter(juniors.map(|(index, _)| index)) {
+            self.shed_client(index, now);
+            if self.clients[index].class.is_some() {
+                self.dequeue_client(index);
+                self.clients[index].input_deadline = Some(now);
+                self.schedule_work(index, now);
+            }
+        }
+    }
+
+    pub(super) fn has_late_clients(&self, now: Instant) -> bool {
+        now < self.admission.late_until
+    }
+
     pub(super) fn record_late_turn(&mut self, now: Instant) {
         self.admission.late_until = now + LATE_HOLD_TIME;
     }
@@ -247,10 +292,7 @@ impl Scheduler {
             Class::ExpectedHandshake,
             Class::Handshake,
         ];
-        let waiting_count: usize = classes
-            .map(|class| self.queues.count_members(class))
-            .iter()
-            .sum();
+        let waiting_count = self.queues.count_members(&classes);
         if waiting_count > SURGE_ARRIVAL_COUNT
             && let Some(arrival_count) = self.meter.count_new_arrivals()
             && let Some(limit) = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)
@@ -272,21 +314,30 @@ impl Scheduler {
             (Applicant::Sibling(_), _) => return true,
             _ if self.has_shed_recently(now) => return false,
             (Applicant::Resuming, false) => {
-                let limit = self.meter.compute_limit(RESUMING_CLIENT_UTILIZATION);
+                let waiting_share = self.meter.get_refusal_share().min(MAX_WAITING_SHARE);
+                let limit = (self.meter).compute_limit(RESUMING_CLIENT_UTILIZATION + waiting_share);
                 return limit.is_none_or(|limit| admission.admitted_count < limit);
             }
             _ if now < admission.strict_until.min(admission.late_until) => return false,
-            (Applicant::Resuming, true) => {
-                (self.meter).compute_strict_limit(RETURNING_CLIENT_UTILIZATION)
-            }
+            (Applicant::Resuming, true) => self.compute_strict_limit(RETURNING_CLIENT_UTILIZATION),
             (Applicant::New, _) if self.is_in_surge(now) => return false,
             (Applicant::New, _) if now < admission.strict_until => {
-                self.meter.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
+                self.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
             }
             (Applicant::New, _) => self.meter.compute_limit(NEW_CLIENT_UTILIZATION),
         };
         limit.is_none_or(|limit| admission.admitted_count < limit)
             && (applicant != Applicant::New || self.has_startup_room(is_retry))
+    }
+
+    /// A saturated thread postpones work, which lowers the measured time of each connection. The limit of
+    /// the protection has no such bias, and follows a slowdown sooner.
+    fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
+        let limit = self.meter.compute_limit(utilization)?;
+        let protected_limit = (self.protection.limit).map_or(limit, |limit| {
+            (limit * utilization / PROTECTED_UTILIZATION) as usize
+        });
+        Some(limit.min(protected_limit.max(MIN_LIMIT)))
     }
 
     fn has_startup_room(&self, is_retry: bool) -> bool {
