@@ -34,7 +34,9 @@ EDGE_SETTINGS = f'[edge]\nthreads = 1\nhls_js_path = "{WEB_DIRECTORY}/node_modul
 EPOCH_OFFSET_S = time.time() - get_time()
 
 
-def start_encoder(cluster: Cluster, stream="final", first_frame_number=0, heights=(90, 72), segment_s=2, fragment_s=0.333) -> subprocess.Popen:
+def start_encoder(
+    cluster: Cluster, stream="final", first_frame_number=0, heights=(90, 72), segment_s=2, fragment_s=0.333
+) -> subprocess.Popen:
     """Runs the ffmpeg command of docs/encoders.md. Each frame shows its number as 20 vertical bars."""
     bars = f"geq=lum='255*mod(floor((N+{first_frame_number})/pow(2,X)),2)':cb=128:cr=128"
     source = f"color=s=20x2:r={FRAME_RATE},{bars},scale=160:90:flags=neighbor[out0];sine=r=48000[out1]"
