@@ -33,6 +33,7 @@ pub struct StreamListing {
     pub epoch: Epoch,
     pub name: Arc<str>,
     pub definition: Arc<StreamDefinition>,
+    pub raised_limits: Option<crate::RaisedLimits>,
     pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
     pub(crate) events: Arc<[ListedEvent]>,
     /// In the order of the definition.
@@ -102,6 +103,7 @@ impl StreamListing {
             epoch: stream.epoch,
             name: stream.name.clone(),
             definition: stream.definition.clone(),
+            raised_limits: crate::RaisedLimits::from_stream(stream),
             superseded_tracks: stream.superseded_tracks.clone(),
             events: stream.events.clone(),
             ended: !ended_tracks.contains(&false),
@@ -122,6 +124,7 @@ impl StreamListing {
             epoch: self.epoch,
             name: self.name.clone(),
             definition: self.definition.clone(),
+            raised_limits: self.raised_limits,
             superseded_tracks: self.superseded_tracks.clone(),
             events: self.events.clone(),
             tracks: self.tracks.clone(),
