@@ -17,7 +17,15 @@ const POLL_TIMEOUT_MS = 5000;
 const SHARE_TOTAL = 10_000;
 
 /** @type {ClusterReport} */
-let report = { viewers: {}, streams: [], live_streams: [], outages: [], steering: null, nodes: [] };
+let report = {
+  viewers: {},
+  streams: [],
+  stream_figures: {},
+  live_streams: [],
+  outages: [],
+  steering: null,
+  nodes: [],
+};
 let selectedName = "";
 /** Whether the weight inputs have edits that a new report must not overwrite. */
 let hasEditedWeights = false;
@@ -62,6 +70,7 @@ function applyReport(nextReport) {
   panels.renderSummary(report);
   panels.renderIndicators(report);
   panels.renderReplication(report);
+  panels.renderStreams(report);
   panels.renderEncoders(report);
   renderProviders();
   selectNode(selectedName);

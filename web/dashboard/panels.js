@@ -236,6 +236,25 @@ export function renderEncoders(report) {
   );
 }
 
+/** @param {ClusterReport} report */
+export function renderStreams(report) {
+  const idleTimesMs = new Map(report.live_streams.map(({ name, idle_ms }) => [name, idle_ms]));
+  const rows = Object.entries(report.stream_figures)
+    .sort(([, left], [, right]) => right.viewers - left.viewers)
+    .map(([name, figures]) => [
+      name,
+      formatQuantity(figures.viewers),
+      formatQuantity(figures.sent_bytes, "B"),
+      formatQuantity(figures.stalls),
+      idleTimesMs.has(name) ? formatDuration(idleTimesMs.get(name)) : "ended",
+    ]);
+  getElement("streams").replaceChildren(
+    rows.length > 0
+      ? createTable(["Stream", "Viewers", "Sent", "Stalls", "Idle"], rows)
+      : createElement("p", ["There is no stream."], { className: "muted" }),
+  );
+}
+
 /** @param {NodeReport[]} nodes */
 export function countViewers(nodes) {
   return nodes.reduce((total, node) => total + (node.status?.viewers ?? 0), 0);

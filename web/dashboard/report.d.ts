@@ -3,6 +3,7 @@
 export interface ClusterReport {
   viewers: Record<string, Record<string, number>>;
   streams: string[];
+  stream_figures: Record<string, { viewers: number; sent_bytes: number; stalls: number }>;
   live_streams: { name: string; idle_ms: number; max_idle_ms: number; has_parts: boolean }[];
   outages: string[];
   steering: {

@@ -26,6 +26,8 @@ test("the dashboard plays a stream, and shows a dead node and a rejected encoder
   await page.getByLabel("Stream").selectOption("dashboard");
   await expect(page.frameLocator("#player").locator("#latency")).toHaveText(/^\d+\.\d\d s$/);
   await expect(page.locator("#topology")).toContainText(/Provider a: [1-9]\d* viewers/);
+  const streamRow = page.locator("#streams tr", { hasText: "dashboard" });
+  await expect(streamRow.locator("td").nth(1)).toHaveText(/^[1-9]/);
 
   await expect(page.locator("#node-details")).toContainText(/Utilization\d+%.*Viewers shed\d/);
 

@@ -113,6 +113,18 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
         format!("Nodes ready: {ready_count} of {}", report.nodes.len()),
         format!("Streams ({}): {}", streams.len(), streams.join(", ")),
     ];
+    for (name, figures) in &report.stream_figures {
+        let live = report.live_streams.iter().find(|live| live.name == *name);
+        let activity = live.map_or("ended".into(), |live| {
+            format!("idle {:.1} s", live.idle_ms as f64 / 1e3)
+        });
+        lines.push(format!(
+            "Stream {name}: {activity}, viewers {}, sent {:.1} MB, stalls {}",
+            figures.viewers,
+            figures.sent_bytes as f64 / 1e6,
+            figures.stalls
+        ));
+    }
     for (provider, regions) in &report.viewers {
         let share = report
             .steering

@@ -101,6 +101,15 @@ impl StreamListing {
         }
         let first = entries.find(|entry| entry.get_program_dates_us().end > start_us);
         let first = first.ok_or(ClipError::NoMedia)?;
+        // The documents would otherwise lack the audio or the video that arrives a moment later.
+        let is_behind = |track: TrackId| {
+            self.definition.tracks[usize::from(track)].kind != TrackKind::Text
+                && self.is_running(track)
+                && self.get_boundaries(track).window.end <= first.header.msn
+        };
+        if self.definition.track_ids().any(is_behind) {
+            return Err(ClipError::Pending);
+        }
         let end = match range.end_us {
             Some(end_us) => self.resolve_end(first, entries, end_us)?,
             None => ClipEnd::Open,
@@ -160,11 +169,12 @@ impl StreamListing {
         first_msn..end_msn.max(first_msn)
     }
 
-    /// Whether `track` has a segment in `clip` that is no gap.
+    /// Whether `track` has a segment in `clip` that is no gap, or can still get one.
     pub(crate) fn has_media_in_clip(&self, track: TrackId, clip: Clip) -> bool {
         let listing = &self.tracks[usize::from(track)];
-        (self.find_clip_msns(track, clip))
-            .any(|msn| listing.get_entry(msn).is_some_and(|entry| !entry.is_gap))
+        (self.is_running(track) && self.find_clip_end(track, clip).is_none())
+            || (self.find_clip_msns(track, clip))
+                .any(|msn| listing.get_entry(msn).is_some_and(|entry| !entry.is_gap))
     }
 
     /// Whether `track` is dead at the first or the last listed segment of `clip`.
@@ -181,6 +191,11 @@ impl StreamListing {
         let mut msns = (ranges.filter(|msns| !msns.is_empty())).min_by_key(|msns| msns.start)?;
         let entry = msns.find_map(|msn| self.find_reference_entry(msn))?;
         Some(entry.header.date_us)
+    }
+
+    fn is_running(&self, track: TrackId) -> bool {
+        let listing = &self.tracks[usize::from(track)];
+        listing.has_begun() && !listing.is_dead() && !self.has_track_ended(track)
     }
 
     /// `later_entries` are the complete segments after `first`.

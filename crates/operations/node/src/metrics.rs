@@ -5,13 +5,17 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::{
     encoding::text::encode_registry,
     metrics::{
+        counter::Counter,
         family::Family,
         gauge::{ConstGauge, Gauge},
     },
     registry::Registry,
 };
 
-use crate::{NodeContext, status::LiveStreamStatus};
+use crate::{
+    NodeContext,
+    status::{LiveStreamStatus, NodeStatus},
+};
 
 /// Returns the body of `/metrics`.
 pub(crate) fn encode_metrics(context: &NodeContext) -> Result<String, std::fmt::Error> {
@@ -48,6 +52,9 @@ fn collect_common_metrics(context: &NodeContext) -> Registry {
         registry.register(name, help, ConstGauge::new(value));
     }
     register_stream_metrics(&mut registry, &status.live_streams);
+    if status.viewers.is_some() && !status.streams.is_empty() {
+        register_audience_metrics(&mut registry, &status);
+    }
     let labels = [
         ("name", node.name.clone()),
         ("role", node.role.to_string()),
@@ -89,6 +96,30 @@ fn register_stream_metrics(registry: &mut Registry, streams: &[LiveStreamStatus]
             stopped,
         );
     }
+}
+
+/// Each stream of the edge has a label, also before its first viewer.
+fn register_audience_metrics(registry: &mut Registry, status: &NodeStatus) {
+    let viewers = Family::<_, Gauge>::default();
+    let [sent_bytes, stalls] = [(); 2].map(|()| Family::<_, Counter>::default());
+    for name in &status.streams {
+        let figures = status.stream_figures.get(name).copied().unwrap_or_default();
+        let labels = [("stream", name.clone())];
+        viewers.get_or_create(&labels).set(figures.viewers as i64);
+        sent_bytes.get_or_create(&labels).inc_by(figures.sent_bytes);
+        stalls.get_or_create(&labels).inc_by(figures.stalls);
+    }
+    registry.register("edge_stream_viewers", "Viewers of a stream", viewers);
+    registry.register(
+        "edge_stream_sent_bytes",
+        "Bytes written to the sockets of a stream's viewers",
+        sent_bytes,
+    );
+    registry.register(
+        "edge_stream_stalls",
+        "Stalls that a stream's players have reported by CMCD",
+        stalls,
+    );
 }
 
 /// Encodes `registry` in the Prometheus text format, version 0.0.4.

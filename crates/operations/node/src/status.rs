@@ -1,6 +1,8 @@
 //! The reply to `GET /v1/status` on the admin listener, which `livetier status` and the dashboard
 //! display. Counters are totals since the process started.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// A node's report about itself. A role fills in the fields that apply to it.
@@ -30,6 +32,9 @@ pub struct NodeStatus {
     pub live_streams: Vec<LiveStreamStatus>,
     /// The viewers that an edge is serving now.
     pub viewers: Option<u64>,
+    /// An edge's figures for each stream that it has served, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub stream_figures: BTreeMap<String, StreamFigures>,
     /// The viewers at which an edge refuses new ones. It is absent while the edge is too idle to tell.
     pub viewer_limit: Option<u64>,
     /// The connections that an edge has admitted and then shed, since it started.
@@ -53,6 +58,16 @@ pub struct NodeStatus {
     /// Limits of the host that the node works around, and that do not fail `status --check`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
+}
+
+/// The audience of one stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StreamFigures {
+    pub viewers: u64,
+    pub sent_bytes: u64,
+    /// The stalls that players have reported by CMCD.
+    pub stalls: u64,
 }
 
 /// Whether a stream that has not ended advances.

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -26,7 +27,13 @@ const MAX_CLOSED_CONNECTIONS: usize = 16_384;
 
 /// The viewers of all threads.
 #[derive(Default)]
-pub struct Audience(Mutex<Counts>);
+pub struct Audience(Mutex<Totals>);
+
+#[derive(Default)]
+struct Totals {
+    all: Counts,
+    by_stream: HashMap<Arc<str>, Counts>,
+}
 
 #[derive(Default)]
 struct Counts {
@@ -47,6 +54,7 @@ pub struct ActiveConnections {
 struct ActiveConnection {
     /// A connection without a key is one viewer.
     key: Option<SessionKey>,
+    stream_name: Option<Arc<str>>,
     expires_at: Instant,
     timeout: Duration,
 }
@@ -63,33 +71,51 @@ pub struct Activity {
 
 impl Audience {
     pub fn count_viewers(&self) -> u32 {
-        self.0.lock().viewer_count
+        self.0.lock().all.viewer_count
     }
 
+    /// Returns the streams that have viewers, with their number.
+    pub fn count_stream_viewers(&self) -> Vec<(Arc<str>, u32)> {
+        let streams = &self.0.lock().by_stream;
+        Vec::from_iter((streams.iter()).map(|(name, counts)| (name.clone(), counts.viewer_count)))
+    }
+
+    /// Adds `connection` if `change` is 1, and removes it if that is -1.
+    fn adjust_connections(&self, connection: &ActiveConnection, change: i32) {
+        let totals = &mut *self.0.lock();
+        totals.all.adjust_connections(connection.key, change);
+        if let Some(name) = &connection.stream_name {
+            let counts = totals.by_stream.entry(name.clone()).or_default();
+            counts.adjust_connections(connection.key, change);
+            if counts.viewer_count == 0 {
+                totals.by_stream.remove(name);
+            }
+        }
+    }
+}
+
+impl Counts {
     /// Adds `change`, which is 1 or -1, to the connections with `key`.
-    fn adjust_connections(&self, key: Option<SessionKey>, change: i32) {
-        let counts = &mut *self.0.lock();
+    fn adjust_connections(&mut self, key: Option<SessionKey>, change: i32) {
         let Some(key) = key else {
-            counts.viewer_count = counts.viewer_count.saturating_add_signed(change);
+            self.viewer_count = self.viewer_count.saturating_add_signed(change);
             return;
         };
         let count_viewers = |connection_count: u32| match key.has_session_id {
             true => connection_count.min(1),
             false => connection_count.div_ceil(CONNECTIONS_PER_VIEWER),
         };
-        let old_count = counts.connection_counts.remove(&key).unwrap_or(0);
+        let old_count = self.connection_counts.remove(&key).unwrap_or(0);
         let new_count = old_count.saturating_add_signed(change);
-        counts
-            .connection_counts
+        self.connection_counts
             .extend((new_count > 0).then_some((key, new_count)));
-        counts.viewer_count =
-            counts.viewer_count + count_viewers(new_count) - count_viewers(old_count);
+        self.viewer_count = self.viewer_count + count_viewers(new_count) - count_viewers(old_count);
     }
 }
 
 impl ActiveConnections {
-    /// Records an admitted request for a playlist or media. `get_target_duration` returns that of its
-    /// stream: a whole-segment player can be idle for so long, and for longer after a short segment.
+    /// Records an admitted request for a playlist or media. `describe_stream` returns the name of its
+    /// stream, and the target duration: a whole-segment player can be idle for so long, and for longer after a short segment.
     #[inline]
     pub fn record_request(
         &mut self,
@@ -97,7 +123,7 @@ impl ActiveConnections {
         activity: &mut Activity,
         connection_id: u64,
         compute_key: impl FnOnce() -> Option<SessionKey>,
-        get_target_duration: impl FnOnce() -> Duration,
+        describe_stream: impl FnOnce() -> (Option<Arc<str>>, Duration),
         now: Instant,
     ) {
         activity.request_count += 1;
@@ -106,24 +132,30 @@ impl ActiveConnections {
         }
         activity.connection_id = connection_id;
         activity.next_renewal_at = Some(now + RENEWAL_INTERVAL);
+        let (stream_name, target_duration) = describe_stream();
         let timeout = match activity.is_low_latency {
             true => LOW_LATENCY_TIMEOUT,
-            false => ACTIVITY_TIMEOUT.max(2 * get_target_duration() + RENEWAL_INTERVAL),
+            false => ACTIVITY_TIMEOUT.max(2 * target_duration + RENEWAL_INTERVAL),
         };
         let expires_at = now + timeout;
         match self.open.entry(connection_id) {
             Entry::Occupied(entry) => {
                 let connection = entry.into_mut();
                 (connection.expires_at, connection.timeout) = (expires_at, timeout);
+                if connection.stream_name != stream_name {
+                    audience.adjust_connections(connection, -1);
+                    connection.stream_name = stream_name;
+                    audience.adjust_connections(connection, 1);
+                }
             }
             Entry::Vacant(entry) => {
-                let key = compute_key();
-                audience.adjust_connections(key, 1);
-                entry.insert(ActiveConnection {
-                    key,
+                let connection = entry.insert(ActiveConnection {
+                    key: compute_key(),
+                    stream_name,
                     expires_at,
                     timeout,
                 });
+                audience.adjust_connections(connection, 1);
             }
         }
     }
@@ -141,7 +173,7 @@ impl ActiveConnections {
             removed = self.closed.pop_front_if(|_| is_full);
         }
         if let Some(connection) = removed {
-            audience.adjust_connections(connection.key, -1);
+            audience.adjust_connections(&connection, -1);
         }
     }
 
@@ -159,7 +191,7 @@ impl ActiveConnections {
         let retain_active = |connection: &ActiveConnection| {
             let is_active = now < connection.expires_at;
             if !is_active {
-                audience.adjust_connections(connection.key, -1);
+                audience.adjust_connections(connection, -1);
             }
             is_active
         };
@@ -182,9 +214,9 @@ mod tests {
     fn measure_activity_s(target_duration_s: u64, hold_time_s: u64) -> u64 {
         let (audience, start) = (Audience::default(), Instant::now());
         let mut connections = ActiveConnections::default();
-        let get_target_duration = || Duration::from_secs(target_duration_s);
+        let describe_stream = || (None, Duration::from_secs(target_duration_s));
         let activity = &mut Activity::default();
-        connections.record_request(&audience, activity, 1, || None, get_target_duration, start);
+        connections.record_request(&audience, activity, 1, || None, describe_stream, start);
         let has_expired = |&elapsed_s: &u64| {
             let now = start + Duration::from_secs(elapsed_s);
             connections.remove_expired(&audience, |_| elapsed_s < hold_time_s, now);
@@ -214,15 +246,8 @@ mod tests {
             let now = start + Duration::from_millis(elapsed_ms);
             let is_playing = elapsed_ms < moved_at_ms;
             if is_playing && elapsed_ms % 350 == 0 {
-                let get_target_duration = || Duration::from_secs(2);
-                connections.record_request(
-                    &audience,
-                    activity,
-                    1,
-                    || None,
-                    get_target_duration,
-                    now,
-                );
+                let describe_stream = || (None, Duration::from_secs(2));
+                connections.record_request(&audience, activity, 1, || None, describe_stream, now);
             }
             connections.remove_expired(&audience, |_| is_playing, now);
             assert!(!is_playing || audience.count_viewers() == 1);

@@ -27,6 +27,7 @@ mod ticket_key;
 mod time_range;
 mod token;
 mod traffic;
+mod usage;
 mod worker;
 
 use livetier_node::NodeContext;

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use livetier_http::{Server, ServerConfig, TlsConfig};
 use livetier_node::NodeContext;
 use livetier_relay::{Event, Relay};
@@ -62,7 +62,15 @@ impl Edge {
             is_closing: false.into(),
             sessions: Sessions::default(),
             audience: Audience::default(),
+            stream_totals: Default::default(),
+            usage_ledger: Arc::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
+        });
+        let status_shared = Arc::downgrade(&shared);
+        context.add_status_source(move |status| {
+            if let Some(shared) = status_shared.upgrade() {
+                shared.fill_stream_figures(status);
+            }
         });
         let addresses: Vec<SocketAddr> = config
             .tls
@@ -100,6 +108,7 @@ impl Edge {
                 ensure!(!server.has_failed(), "a playback worker thread has failed");
                 let threads = server.get_statistics();
                 (shared.metrics).record_statistics(&threads, shared.audience.count_viewers());
+                shared.remove_deleted_streams();
                 health_meter.update(&shared, &threads, Instant::now());
                 *shared.environment.lock() =
                     environment_builder.build_environment(health_meter.health);
@@ -133,10 +142,15 @@ impl Edge {
             };
             monitor_until(&|_| is_closed() || Instant::now() >= deadline).await
         };
-        tokio::select! {
+        let result = tokio::select! {
             result = serve_and_drain => result,
-            () = publish_listings(&shared, &server, events) => bail!("the relay has stopped"),
-        }
+            () = publish_listings(&shared, &server, events) => Err(anyhow!("the relay has stopped")),
+            never = shared.usage_ledger.write_periodically(&context) => never,
+        };
+        // Closing the connections adds their last usage.
+        drop(server);
+        shared.usage_ledger.write_records(&context).await;
+        result
     }
 }
 

@@ -65,6 +65,8 @@ impl ManualEdge {
             is_closing: Default::default(),
             audience: Default::default(),
             sessions: Default::default(),
+            stream_totals: Default::default(),
+            usage_ledger: Default::default(),
             access_log: tokio::sync::mpsc::channel(1).0,
             environment: Default::default(),
             reports: vec![Default::default()],

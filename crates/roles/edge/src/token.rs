@@ -32,6 +32,8 @@ pub struct Claims<'a> {
     /// The token without its signature.
     pub text: &'a str,
     pub expiry_s: u64,
+    /// The end of `text`.
+    pub viewer: &'a str,
     /// The token is valid only for clients in these.
     pub networks: Option<Networks>,
 }
@@ -41,19 +43,19 @@ impl<'a> Claims<'a> {
     pub fn parse(text: &'a str) -> Option<Self> {
         let (version, rest) = text.split_once('.')?;
         let (expiry_s, rest) = rest.split_once('.')?;
-        let networks = match version {
-            "1" => None,
+        let (networks, viewer) = match version {
+            "1" => (None, rest),
             "2" => {
-                let list = BASE64_URL_SAFE_NO_PAD
-                    .decode(rest.split_once('.')?.0)
-                    .ok()?;
-                Some(str::from_utf8(&list).ok()?.parse().ok()?)
+                let (list, viewer) = rest.split_once('.')?;
+                let list = BASE64_URL_SAFE_NO_PAD.decode(list).ok()?;
+                (Some(str::from_utf8(&list).ok()?.parse().ok()?), viewer)
             }
             _ => return None,
         };
         Some(Self {
             text,
             expiry_s: parse_decimal(expiry_s.as_bytes())?,
+            viewer,
             networks,
         })
     }

@@ -45,6 +45,9 @@ pub trait Handler: 'static {
         responder: &mut dyn Responder,
     );
 
+    /// Called after `byte_count` bytes, framing included, were written to the socket of `connection`.
+    fn record_sent_bytes(&mut self, _connection: &mut Self::Connection, _byte_count: u64) {}
+
     /// Handles a message. Messages from one sender arrive in order.
     fn handle_message(&mut self, message: Self::Message, responder: &mut dyn Responder);
 

@@ -277,6 +277,9 @@ impl<H: Handler> Worker<H> {
             self.serve_connection(turn, &mut report)
         };
         report.sent_bytes = self.buffers.write.sent_bytes - sent_bytes_before;
+        if let Some(state) = &mut self.handler_states[index] {
+            self.handler.record_sent_bytes(state, report.sent_bytes);
+        }
         self.table.step_time = Instant::now();
         if report.sent_bytes >= LARGE_WRITE_BYTES {
             self.table.probe_write(index, report.sent_bytes);

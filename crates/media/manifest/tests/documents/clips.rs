@@ -67,6 +67,19 @@ fn times_select_the_segments_that_overlap_them() {
 }
 
 #[test]
+fn start_waits_for_a_track_that_trails() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 5);
+    fixture.publish_parts("v0", 2);
+    let result = resolve_clip(&fixture.extend_listing(0), 10.0, None);
+    assert_eq!(result, Err(ClipError::Pending));
+    fixture.publish_parts("a0", 1);
+    let listing = fixture.extend_listing(0);
+    let clip = resolve_clip(&listing, 10.0, None).unwrap();
+    assert_eq!(list_dash_msns(&listing, clip), [[105], [105]]);
+}
+
+#[test]
 fn outage_is_left_out_of_a_clip() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_segments(&["v0"], 5);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use livetier_node::{
     Role,
-    status::{LiveStreamStatus, NodeStatus},
+    status::{LiveStreamStatus, NodeStatus, StreamFigures},
 };
 use livetier_timeline::SteeringPolicy;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub struct ClusterReport {
     /// The number of viewers, by provider and then by region.
     pub viewers: BTreeMap<String, BTreeMap<String, u64>>,
     pub streams: BTreeSet<String>,
+    /// The sums over the edges that answered, for each of `streams`.
+    #[serde(default)]
+    pub stream_figures: BTreeMap<String, StreamFigures>,
     /// `None` if no origin reported a policy.
     pub steering: Option<SteeringPolicy>,
     /// The streams that have not ended, as the most current origin reports them.
@@ -80,6 +83,9 @@ impl ClusterReport {
         }
         Self {
             viewers,
+            stream_figures: (newest.streams.iter())
+                .map(|name| (name.clone(), sum_stream_figures(&nodes, name)))
+                .collect(),
             streams: newest.streams.into_iter().collect(),
             steering,
             outages: list_outages(&nodes, &newest.live_streams),
@@ -110,6 +116,16 @@ impl ClusterReport {
             && statuses.into_iter().all(|status| !status.has_reload_failed)
             && has_equal_access
     }
+}
+
+fn sum_stream_figures(nodes: &[NodeReport], stream_name: &str) -> StreamFigures {
+    let statuses = nodes.iter().flat_map(|node| &node.status);
+    let figures = statuses.filter_map(|status| status.stream_figures.get(stream_name));
+    figures.fold(StreamFigures::default(), |sum, next| StreamFigures {
+        viewers: sum.viewers.saturating_add(next.viewers),
+        sent_bytes: sum.sent_bytes.saturating_add(next.sent_bytes),
+        stalls: sum.stalls.saturating_add(next.stalls),
+    })
 }
 
 /// Adds a problem to each node whose access rules are not those of most nodes.

@@ -30,15 +30,23 @@ pub struct EdgeSettings {
     pub drain_timeout_s: u32,
     /// The number of requests per second that each worker thread logs. 0 disables the access log.
     pub access_log_rate: u32,
+    /// Whether each edge appends usage records to `usage.jsonl` in its data directory. It is off because
+    /// that file grows and has viewers' addresses. Turn it on for billing: see `journal/stream-figures.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub usage_log: bool,
     /// The streams that need a playback token: names, or prefixes that end in `*`.
     pub protected_streams: Vec<String>,
     /// The playback tokens that are refused before their expiry, without their signatures.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked_tokens: BTreeSet<String>,
     /// The proxies whose `X-Forwarded-For` states the viewer's address.
+    #[serde(skip_serializing_if = "Networks::is_empty")]
     pub trusted_proxies: Networks,
     /// The load balancers whose connections begin with a header of the PROXY protocol.
+    #[serde(skip_serializing_if = "Networks::is_empty")]
     pub proxy_protocol_peers: Networks,
     /// The origins, such as `https://www.example.com`, whose pages may send credentials.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub credential_origins: Vec<String>,
     /// The public origin of a provider, such as `https://a.example.com`, by provider name. Steering
     /// sends that provider's viewers there instead of to single edges.
@@ -56,6 +64,7 @@ impl Default for EdgeSettings {
             measure_link: false,
             drain_timeout_s: 5,
             access_log_rate: 1,
+            usage_log: false,
             protected_streams: Vec::new(),
             revoked_tokens: BTreeSet::new(),
             trusted_proxies: Networks::default(),

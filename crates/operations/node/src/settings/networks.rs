@@ -16,6 +16,10 @@ pub struct Networks(Vec<IpNet>);
 pub struct InvalidNetwork(String);
 
 impl Networks {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// An IPv4 address that is mapped to IPv6 counts as the IPv4 address.
     pub fn contains_address(&self, address: IpAddr) -> bool {
         (self.0.iter()).any(|network| network.contains(&address.to_canonical()))

@@ -1,6 +1,6 @@
 //! Checks playback tokens, once per connection and token, and the tokens of caches.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, ops::Range, sync::Arc};
 
 use arrayvec::ArrayString;
 use livetier_http::{ExtraHeader, Request, Responder};
@@ -37,6 +37,8 @@ pub struct Grant {
     restriction: Option<Box<Restriction>>,
     expiry_s: u64,
     generation: u32,
+    /// The position of the viewer's identifier in the token.
+    viewer_range: Range<u16>,
 }
 
 /// A token that is valid only in some networks.
@@ -69,6 +71,8 @@ impl Worker {
                 _ => Caching::Never,
             };
             self.rewrites.apply(request, caching, responder);
+            // The bytes are not those of a viewer whose token an earlier request had.
+            connection.grant = None;
             return Ok(());
         }
         let token = route.find_token(request.query).unwrap_or_default();
@@ -149,11 +153,19 @@ impl Authorizer {
             restriction,
             expiry_s: claims.expiry_s,
             generation: self.generation,
+            viewer_range: (claims.text.len() - claims.viewer.len()) as u16
+                ..claims.text.len() as u16,
         })
     }
 }
 
 impl Grant {
+    /// Returns the viewer's identifier, if the token is for `stream_name`.
+    pub fn find_viewer(&self, stream_name: &str) -> Option<&str> {
+        let range = self.viewer_range.start.into()..self.viewer_range.end.into();
+        (*self.stream_name == *stream_name).then(|| &self.get_token()[range])
+    }
+
     fn get_token(&self) -> &str {
         (self.restriction.as_ref()).map_or(&self.token, |restriction| &restriction.token)
     }

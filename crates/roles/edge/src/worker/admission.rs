@@ -6,6 +6,7 @@ use livetier_manifest::TrackFile;
 use super::{
     Connection, Worker,
     documents::{is_dash_reload, is_steered},
+    metering::Meter,
 };
 use crate::{
     refusal::Refusal,
@@ -130,7 +131,10 @@ impl Worker {
             activity,
             request.id.connection,
             || connection.is_http1.then(compute_key),
-            || self.view.get_target_duration(route),
+            || {
+                let stream_name = connection.meter.as_ref().map(Meter::get_stream_name);
+                (stream_name.cloned(), self.view.get_target_duration(route))
+            },
             self.timer_fired_at,
         );
     }

@@ -9,6 +9,7 @@ mod documents;
 mod forwarding;
 mod inbox;
 mod media;
+mod metering;
 mod refusals;
 mod rewrites;
 mod text;
@@ -36,6 +37,7 @@ use self::{
     access::{ACCESS_PREFIX, Authorizer, Grant},
     dispatch::{DeferredRequest, RequestContext},
     media::MediaStore,
+    metering::{Meter, StreamCounters, StreamTotals},
     refusals::Refusals,
     rewrites::Rewrites,
     tracks::TrackService,
@@ -54,6 +56,7 @@ use crate::{
     sessions::{LingeringSessions, Membership, Sessions},
     steering::Directory,
     token::PlaybackKeys,
+    usage::{Usage, UsageLedger},
 };
 
 /// The resolution of all timeouts.
@@ -79,6 +82,8 @@ pub struct Shared {
     pub inboxes: Vec<Arc<Inbox>>,
     pub sessions: Sessions,
     pub audience: Audience,
+    pub stream_totals: StreamTotals,
+    pub usage_ledger: Arc<UsageLedger>,
     /// See [`crate::rules::Confirmation::is_closing`].
     pub is_closing: AtomicBool,
 }
@@ -114,6 +119,7 @@ pub struct Worker {
     lingering_sessions: LingeringSessions,
     active_connections: ActiveConnections,
     report: WorkerReport,
+    stream_counters: StreamCounters,
     authorizer: Authorizer,
     sampler: Sampler,
     refusals: Refusals,
@@ -137,6 +143,7 @@ pub struct Connection {
     activity: Activity,
     membership: Option<Membership>,
     grant: Option<Grant>,
+    meter: Option<Meter>,
 }
 
 impl Worker {
@@ -156,6 +163,7 @@ impl Worker {
             lingering_sessions: LingeringSessions::default(),
             active_connections: ActiveConnections::default(),
             report: WorkerReport::default(),
+            stream_counters: StreamCounters::default(),
             authorizer: Authorizer::default(),
             sampler: Sampler::new(shared.access_log.clone(), now),
             refusals,
@@ -203,6 +211,7 @@ impl Worker {
         if settings.is_protected(route.stream_name) {
             self.authorize_request(connection, request, &route, responder)?;
         }
+        self.meter_request(connection, request, &route);
         self.report.playback_request_total += 1;
         self.report.steering_request_total += u64::from(matches!(
             route.resource,
@@ -311,6 +320,7 @@ impl Handler for Worker {
             activity: Activity::default(),
             membership: None,
             grant: None,
+            meter: None,
         }
     }
 
@@ -349,6 +359,17 @@ impl Handler for Worker {
         };
         if let Err(refusal) = result {
             self.refusals.send(refusal, request.id, responder);
+        }
+    }
+
+    #[inline]
+    fn record_sent_bytes(&mut self, connection: &mut Connection, sent_bytes: u64) {
+        if let Some(meter) = &mut connection.meter {
+            let usage = Usage {
+                sent_bytes,
+                stall_count: 0,
+            };
+            meter.add_usage(usage, self.timer_fired_at);
         }
     }
 
@@ -392,6 +413,7 @@ impl Handler for Worker {
         );
         self.tracks.handle_timeouts(&mut self.view, now, responder);
         self.retry_deferred(now, responder);
+        self.stream_counters.flush_usage(&self.shared.stream_totals);
         *self.shared.reports[self.index].lock() = self.report;
     }
 }

@@ -1,15 +1,20 @@
 //! What an edge reports about its errors and its viewers.
 
 use livetier_cluster::testing::wait_until;
+use livetier_edge::PlaybackKeys;
+use livetier_relay::testing::build_definition;
 use reqwest::Version;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 
-use crate::fixture::{TestEdge, create_client, send_request};
+use crate::fixture::{PART_LENGTH, PROTECTED_STREAM, TestEdge, create_client, send_request};
 
-test_both_versions!(unsatisfiable_range_has_a_cause_and_a_counter);
+test_both_versions!(
+    unsatisfiable_range_has_a_cause_and_a_counter,
+    usage_counts_for_its_stream_and_viewer
+);
 
 async fn wait_until_counted(edge: &TestEdge, reason: &str) {
     let expected = format!("edge_refusals_total{{reason=\"{reason}\"}} 1\n");
@@ -104,4 +109,63 @@ async fn http1_player_with_four_connections_is_one_viewer() {
     .await;
     drop(clients);
     wait_for_viewer_count(&edge, 0).await;
+}
+
+/// One connection changes its stream and its token, as that of a proxy does.
+async fn usage_counts_for_its_stream_and_viewer(version: Version) {
+    let mut edge =
+        TestEdge::start_with_config(version, 6, |config| config.edge.usage_log = true).await;
+    let epoch = (edge.upstream).create_stream(PROTECTED_STREAM, build_definition(1));
+    (edge.upstream).publish_next_part(PROTECTED_STREAM, "v0", vec![0; 100_000].into());
+    let keys = PlaybackKeys::load(&edge.context.config().playback_keys_path()).unwrap();
+    let fetch_paid_part = async |viewer: &str, query: &str| {
+        let token = keys.create_token("paid", viewer, u64::MAX).unwrap();
+        (edge.fetch_text(&format!("/t/{token}/live/paid/{epoch}/v0/p0.m4s{query}"))).await;
+    };
+    edge.fetch_text(&format!(
+        "/live/paid/master.m3u8?token={}",
+        keys.create_token("paid", "a.1", u64::MAX).unwrap()
+    ))
+    .await;
+    fetch_paid_part("a.1", "?CMCD=bl%3D0%2Cbs%2Cot%3Dv").await;
+    fetch_paid_part("b", "?CMCD=cid%3D%22bs%22").await;
+    fetch_paid_part("a.1", "").await;
+    let request = edge
+        .build_request("p0.m4s")
+        .header("CMCD-Status", "bs,rtp=100");
+    send_request(request).await.bytes().await.unwrap();
+    assert_eq!(
+        edge.fetch_status("/live/absent/master.m3u8?CMCD=bs").await,
+        404
+    );
+
+    let is_near =
+        |count: u64, body_bytes: usize| (body_bytes..body_bytes + 4000).contains(&(count as usize));
+    wait_until("the figures are complete", async || {
+        edge.fetch_text("live.m3u8").await;
+        let streams = edge.context.collect_status().stream_figures;
+        let summaries = streams
+            .iter()
+            .map(|(name, figures)| (name.as_str(), figures.viewers, figures.stalls));
+        summaries.eq([("final", 1, 1), ("paid", 0, 1)])
+            && is_near(streams["paid"].sent_bytes, 300_000)
+    })
+    .await;
+
+    edge.context.shutdown_token().cancel();
+    (&mut edge.task).await.unwrap().unwrap();
+    let text = std::fs::read_to_string(edge.context.node().data_dir.join("usage.jsonl")).unwrap();
+    let sum_bytes = |stream: &str, viewer: Option<&str>| -> u64 {
+        let records = text
+            .lines()
+            .map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        let selected = records
+            .filter(|record| record["stream"] == stream && record["viewer"].as_str() == viewer);
+        selected
+            .map(|record| record["bytes"].as_u64().unwrap())
+            .sum()
+    };
+    assert!(is_near(sum_bytes("paid", Some("a.1")), 200_000), "{text}");
+    assert!(is_near(sum_bytes("paid", Some("b")), 100_000), "{text}");
+    assert!(sum_bytes("final", None) > PART_LENGTH as u64, "{text}");
 }
