@@ -24,11 +24,14 @@ credentials use too. A request without either pays for one empty option.
 
 | Cache | Free | Protected | Lag p50, p99 in ms |
 |---|---|---|---|
-| None | 19,453, 19,494, 19,464 | 18,986, 18,986, 19,080 | 2 to 7, 7 to 44 |
-| Varnish | 598, 598, 598 | 692, 689, 692 | 3 to 10, 23 to 85 |
-| nginx | 771, 703, 640 | 850, 806, 925 | 236 to 260, 492 to 500 |
+| None | 19,470, 19,472, 19,488 | 19,160, 18,940, 18,943 | 2 to 3, 8 to 20 |
+| Varnish | 596, 598, 598 | 692, 692, 692 | 6 to 7, 32 to 45 |
+| nginx | 635, 791, 758 | 937, 884, 850 | 244 to 256, 496 to 500 |
 
 The protected stream adds about one check for each of the 100 tokens.
+
+The first version of the script did not protect its stream: it edited a line that the configuration omits while it has the default. Its figures
+looked right, because the caches check a token for a free stream too. The script now requires a 403 first, and the table is from that version.
 
 nginx's lag is its lock's fixed 500 ms poll, which no setting shortens: a shorter `proxy_cache_lock_timeout` sends the waiting requests to the edge.
 Plain reloads bypass the cache, so they never take the lock. Segments are cached without the lock, because nginx gives a waiting request

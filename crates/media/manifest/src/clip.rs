@@ -100,7 +100,21 @@ impl StreamListing {
             return Err(ClipError::Pending);
         }
         let first = entries.find(|entry| entry.get_program_dates_us().end > start_us);
-        let first = first.ok_or(ClipError::NoMedia)?;
+        let mut first = first.ok_or(ClipError::NoMedia)?;
+        // hls.js shows no frame of a finished playlist that begins with a gap in its video.
+        let mut candidates = std::iter::once(first)
+            .chain(entries.clone())
+            .take_while(|entry| {
+                (range.end_us).is_none_or(|end_us| {
+                    entry.get_program_dates_us().start < end_us.saturating_sub(DATE_TOLERANCE_US)
+                })
+            });
+        if let Some(entry) =
+            candidates.find(|entry| self.find_entry(entry.header.msn, true).is_some())
+        {
+            first = entry;
+        }
+        let entries = entries.skip_while(|entry| entry.header.msn <= first.header.msn);
         // The documents would otherwise lack the audio or the video that arrives a moment later.
         let is_behind = |track: TrackId| {
             self.definition.tracks[usize::from(track)].kind != TrackKind::Text
@@ -225,12 +239,14 @@ impl StreamListing {
 
     /// Returns segment `msn` of the first track with media there, and prefers video.
     fn find_reference_entry(&self, msn: u64) -> Option<Entry> {
-        let find_entry = |needs_video: bool| {
-            (self.definition.tracks.iter().zip(&self.tracks))
-                .filter(|(definition, _)| !needs_video || definition.kind == TrackKind::Video)
-                .find_map(|(_, track)| track.get_entry(msn).filter(|entry| !entry.is_gap))
-        };
-        find_entry(true).or_else(|| find_entry(false))
+        self.find_entry(msn, true)
+            .or_else(|| self.find_entry(msn, false))
+    }
+
+    fn find_entry(&self, msn: u64, needs_video: bool) -> Option<Entry> {
+        (self.definition.tracks.iter().zip(&self.tracks))
+            .filter(|(definition, _)| !needs_video || definition.kind == TrackKind::Video)
+            .find_map(|(_, track)| track.get_entry(msn).filter(|entry| !entry.is_gap))
     }
 }
 

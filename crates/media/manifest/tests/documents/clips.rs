@@ -80,6 +80,20 @@ fn start_waits_for_a_track_that_trails() {
 }
 
 #[test]
+fn clip_begins_with_its_first_video() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.publish_parts("a0", 4);
+    fixture.insert_gaps("v0", 104);
+    fixture.publish_segments(&["v0", "a0"], 3);
+    let listing = fixture.extend_listing(0);
+    for (end_s, expected) in [(12.0, "clip-104-106"), (8.0, "clip-102-104")] {
+        let clip = resolve_clip(&listing, 4.0, Some(end_s)).unwrap();
+        assert_eq!(clip.to_string(), expected);
+    }
+}
+
+#[test]
 fn outage_is_left_out_of_a_clip() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_segments(&["v0"], 5);
