@@ -8,7 +8,8 @@ import { stopProcess } from "./support/processes";
 const STREAM = "subtitled";
 const PLAYERS = [
   ["hls.js", "master.m3u8"],
-  ["Shaka", "master.m3u8"],
+  // Without the module, Shaka freezes at this restart also in a stream without subtitles (V22).
+  ["Shaka with recovery", "master.m3u8"],
   ["Shaka", "manifest.mpd"],
   ["dash.js", "manifest.mpd"],
 ] as const;

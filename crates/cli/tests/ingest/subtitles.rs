@@ -96,6 +96,14 @@ async fn gateway_publishes_each_format_with_and_without_a_run_name() {
                 "{path}"
             );
         }
+        let mut damaged = WVTT.to_vec();
+        let offset = damaged
+            .windows(8)
+            .position(|text| text == b"Cue at 0")
+            .unwrap();
+        damaged[offset] = 0xff;
+        let (status, reply) = encoder.send_file("Streams(damaged.cmft)", damaged).await;
+        assert!(status == 400 && reply.contains("UTF-8"), "{reply}");
         encoder.send_segments(ALL_TRACKS, 0..4).await;
         fixture.wait_for_position(STREAM, (3, 6)).await;
         end_stream(&fixture).await;
@@ -108,6 +116,10 @@ async fn gateway_publishes_each_format_with_and_without_a_run_name() {
             ["Cue at 0 s", "Cue at 2 s"]
         );
         assert_eq!(download_cues(&fixture, "german").await, ["1000-3000 Grüße"]);
+        assert_eq!(
+            download_cues(&fixture, "damaged").await,
+            ["2000-3500 Cue at 2 s"]
+        );
         let url = fixture.build_dvr_url(STREAM).join("manifest.mpd").unwrap();
         let manifest = String::from_utf8(fetch_body(&fixture, url).await).unwrap();
         assert!(
@@ -137,10 +149,18 @@ async fn confirmed_subtitles_survive_an_outage_of_the_origins_and_a_crash_of_the
     fixture.kill_node(GATEWAY).await.unwrap();
     fixture.restart_node(GATEWAY).await;
     assert_eq!(encoder.send_file("english/1.m4s", segments).await.0, 200);
+    // The first upload is being repeated, and a read of the second fails until the file is back.
+    let directory = fixture.node(GATEWAY).data_dir.join("text").join(STREAM);
+    let (path, moved_path) = (directory.join("1.upload"), directory.join("moved"));
+    std::fs::rename(&path, &moved_path).unwrap();
+    std::fs::create_dir(&path).unwrap();
     for name in origins {
         fixture.start_node(name).unwrap();
     }
-    let directory = fixture.node(GATEWAY).data_dir.join("text").join(STREAM);
+    fixture.wait_for_error(STREAM, "1.upload").await;
+    let (base, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(base, &moved_path, base, &path, flags).unwrap();
+    std::fs::remove_dir(moved_path).unwrap();
     wait_until("the spool has only the sections", async || {
         directory.read_dir().unwrap().count() == 1
     })

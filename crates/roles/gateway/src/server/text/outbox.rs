@@ -28,6 +28,7 @@ const MAX_SECTIONS: usize = 256;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// An encoder may send its next video only after this reply, so the origins are not awaited longer.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Outbox {
@@ -228,6 +229,18 @@ impl Outbox {
         while let Some(number) = next_number {
             let path = self.directory.0.join(format!("{number}{UPLOAD_SUFFIX}"));
             let bytes = tokio::fs::read(&path).await;
+            if let Err(error) = &bytes
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                let message = format!(
+                    "cannot read {}; remove it to skip it: {error}",
+                    path.display()
+                );
+                (self.services.health)
+                    .report_failure(&self.stream, &FailureReason::Storage.with_message(message));
+                tokio::time::sleep(READ_RETRY_INTERVAL).await;
+                continue;
+            }
             let result = match bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
                 Ok(stored) => self.repeat_upload(stored).await,
                 Err(error) => Err(FailureReason::Storage.with_message(format!(

@@ -78,27 +78,43 @@ pub(crate) async fn receive_text(
     };
     let (mut bytes, mut splitter) = (Vec::from(prefix), Splitter::default());
     let mut section = forwarder.outbox.find_section(run, file);
-    let mut is_cmaf = false;
+    let (mut is_cmaf, mut has_item, mut pending_bytes) = (false, false, bytes.len());
+    let mut first_failure = None;
     loop {
         // An MP4 file starts with the size of a box, which is far below 16 MiB here.
         is_cmaf |= bytes.first() == Some(&0);
         if is_cmaf {
             splitter.push_bytes(&std::mem::take(&mut bytes));
             while let Some(item) = splitter.poll_item()? {
-                forwarder
+                match forwarder
                     .forward_item(item, (run, file), &mut section)
-                    .await?;
+                    .await
+                {
+                    Ok(()) => {}
+                    // Closing a long request could end the encoder, with its audio and video.
+                    Err(failure) if has_item => {
+                        registry
+                            .services
+                            .health
+                            .report_failure(request.stream, &failure);
+                        first_failure.get_or_insert(failure);
+                    }
+                    Err(failure) => return Err(failure),
+                }
+                (has_item, pending_bytes) = (true, 0);
             }
         }
-        check_size(bytes.len())?;
+        check_size(pending_bytes)?;
         let Some(chunk) = body.read_chunk().await? else {
             break;
         };
         authorize()?;
+        pending_bytes += chunk.len();
         bytes.extend_from_slice(&chunk);
     }
     if is_cmaf {
-        return Ok(splitter.check_end()?);
+        splitter.check_end()?;
+        return first_failure.map_or(Ok(()), Err);
     }
     let (name, number) = paths::split_segment_number(file);
     let extent = number.map_or(TextExtent::Unknown, TextExtent::Segment);
