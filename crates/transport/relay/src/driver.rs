@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -27,19 +27,20 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Connector, Event, LoadTable, RelayState, Shared,
-    engine::{Action, AttemptId, Engine, IDLE_TIMEOUT, Input, RelayRole, UpstreamId, UpstreamSpec},
+    engine::{
+        Action, AttemptId, Engine, IDLE_TIMEOUT, Input, RelayRole, SWEEP_INTERVAL, UpstreamId,
+        UpstreamSpec,
+    },
     link::{Command, Connectors, Link},
     read_clock,
 };
 
-const MAX_BATCH_INPUTS: usize = 4096;
 /// The engine waits while its owner has this many events to read.
 const MAX_QUEUED_EVENTS: usize = 16_384;
 /// Feeds, probe streams and live parts are not read while this many of their messages are queued.
 const MAX_URGENT_INPUTS: usize = 2048;
 /// The same for the chunks of other parts. A live part waits behind at most these 2 MiB.
 const MAX_BULK_INPUTS: usize = 128;
-const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The parameters of a relay.
 pub struct RelayOptions {
@@ -168,7 +169,7 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                _ = self.inputs.recv_many(&mut batch, MAX_BATCH_INPUTS) => {}
+                _ = self.inputs.recv_many(&mut batch, MAX_URGENT_INPUTS + MAX_BULK_INPUTS) => {}
                 () = &mut timer => {}
             }
             // The flag is cleared before the clock is read, so that the probe's send time follows
@@ -200,7 +201,7 @@ impl Driver {
                 self.perform_action(action).await;
             }
             if now >= next_status_at {
-                next_status_at = now + STATUS_INTERVAL;
+                next_status_at = now + SWEEP_INTERVAL;
                 *self.channels.upstreams.lock() = self.engine.describe_upstreams();
             }
             timer.as_mut().reset(self.engine.next_deadline().into());

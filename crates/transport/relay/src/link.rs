@@ -19,6 +19,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, select_all, try_join},
 };
+use livetier_node::tls::HANDSHAKE_TIMEOUT;
 use livetier_timeline::TrackId;
 use livetier_wire::{
     Cursor, Priority, Probe, WireError,
@@ -43,7 +44,6 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// It doubles after each timeout: abandoned handshakes would keep an overloaded upstream overloaded.
 const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_DIAL_TIMEOUT: Duration = Duration::from_secs(16);
 /// The longest pause after a failed QUIC connection. A firewall may never admit one.
 const MAX_QUIC_REDIAL_DELAY: Duration = Duration::from_secs(300);
 /// Transfers may finish for this long after the upstream has closed its probe stream.
@@ -461,7 +461,7 @@ impl LinkTask {
                 Ok(Ok(connections)) => return connections,
                 Ok(Err(error)) => error,
                 Err(elapsed) => {
-                    dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
+                    dial_timeout = HANDSHAKE_TIMEOUT.min(dial_timeout * 2);
                     io::Error::from(elapsed).into()
                 }
             };

@@ -35,7 +35,7 @@ use crate::{
     load::LoadRegistry,
     padding::PaddedTransport,
     precedence::PausedTransport,
-    quic::{self, QuicTransport},
+    quic::QuicListener,
     session::Session,
 };
 
@@ -77,13 +77,14 @@ impl<S: Source> Server<S> {
     /// transfers 2 s to finish.
     pub async fn serve_listener(self: Arc<Self>, listener: TcpListener, tls: NodeTls) {
         let connections = TaskTracker::new();
-        let endpoint = (listener.local_addr()).and_then(|address| quic::bind_server(address, &tls));
-        let has_quic = endpoint.is_ok();
-        match endpoint {
-            Ok(endpoint) => {
-                let accept = self
-                    .clone()
-                    .accept_quic(endpoint, tls.clone(), connections.clone());
+        let quic_listener =
+            (listener.local_addr()).and_then(|address| QuicListener::bind(address, &tls));
+        let has_quic = quic_listener.is_ok();
+        match quic_listener {
+            Ok(quic_listener) => {
+                let accept =
+                    self.clone()
+                        .accept_quic(quic_listener, tls.clone(), connections.clone());
                 tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(accept));
             }
             Err(error) => {
@@ -224,28 +225,28 @@ impl<S: Source> Server<S> {
 
     async fn accept_quic(
         self: Arc<Self>,
-        endpoint: quinn::Endpoint,
+        listener: QuicListener,
         tls: NodeTls,
         connections: TaskTracker,
     ) {
-        while let Some(incoming) = endpoint.accept().await {
-            // As with TCP, a client must prove its address before it costs a handshake.
-            if !incoming.remote_address_validated() {
-                let _ = incoming.retry();
-                continue;
-            }
+        while let Some(incoming) = listener.wait_for_client().await {
             let address = incoming.remote_address();
-            let serve = self.clone().serve_quic(incoming, tls.clone());
+            let serve = self
+                .clone()
+                .serve_quic(listener.clone(), incoming, tls.clone());
             connections.spawn(serve.map(move |result| log_end(address, result)));
         }
     }
 
     async fn serve_quic(
         self: Arc<Self>,
+        listener: QuicListener,
         incoming: quinn::Incoming,
         tls: NodeTls,
     ) -> Result<(), WireError> {
-        let accepted = QuicTransport::accept_peer(incoming, &tls, S::TIER.get_caller_roles()).await;
+        let accepted = listener
+            .accept_peer(incoming, &tls, S::TIER.get_caller_roles())
+            .await;
         let (transport, identity) =
             accepted.inspect_err(|error| self.log_failed_handshake(error))?;
         let connection = transport.clone_connection();

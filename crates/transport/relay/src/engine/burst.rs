@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use super::SWEEP_INTERVAL;
+
 /// A track is in a burst once it is [`MAX_LEAD`] ahead of this multiple of real time.
 const MAX_SPEED: u32 = 4;
 const MAX_LEAD: Duration = Duration::from_secs(60);
-/// A burst ends this long after its last part.
-const END_DELAY: Duration = Duration::from_millis(200);
 
 /// A leaky bucket of media time.
 #[derive(Default)]
@@ -25,7 +25,8 @@ impl BurstDetector {
         if let Some((previous_at, previous_end_us)) = self.previous.replace((now, end_us)) {
             let added = Duration::from_micros(end_us.saturating_sub(previous_end_us));
             let lead = self.lead.saturating_sub((now - previous_at) * MAX_SPEED) + added;
-            self.lead = lead.min(MAX_LEAD + END_DELAY * MAX_SPEED);
+            // A burst ends at the first sweep without a part.
+            self.lead = lead.min(MAX_LEAD + SWEEP_INTERVAL * MAX_SPEED);
         }
     }
 }

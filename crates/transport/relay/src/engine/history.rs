@@ -9,8 +9,9 @@ use livetier_timeline::{Segment, Stream, Timeline};
 use livetier_wire::{ClusterId, HistoryRequest};
 
 use super::{
-    Action, Environment, UpstreamId, job::MAX_ATTEMPTS, selection::StreamSelection,
-    transfers::IDLE_TIMEOUT, upstreams::Upstreams,
+    Action, Environment, UpstreamId, estimator::MARGIN, job::MAX_ATTEMPTS,
+    selection::StreamSelection, transfers::IDLE_TIMEOUT, upstream::LASTING_DURATION,
+    upstreams::Upstreams,
 };
 use crate::{Event, cache::TrackKey};
 
@@ -18,12 +19,6 @@ use crate::{Event, cache::TrackKey};
 const MAX_REQUESTED_PAGES: usize = 64;
 /// The same for any other page.
 const MAX_BACKGROUND_PAGES: usize = 8;
-/// Rewind playlists are held until their history is loaded. So a further upstream is asked for a
-/// page after this time and two round trips without a byte of history, and then after twice as long.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// One page at a time is also repeated after this long although its upstream is sending, because
-/// only that upstream may be slow.
-const SLOW_PAGE_DELAY: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct HistoryLoader {
@@ -45,6 +40,7 @@ struct PendingPage {
     failure_count: usize,
     /// Of the newest attempt.
     started_at: Instant,
+    /// A further upstream is asked after this long without a byte, because rewind playlists are held.
     hedge_delay: Duration,
     /// The last attempt's start, or the last byte of history from one of `asked_upstreams`.
     last_progress_at: Instant,
@@ -101,7 +97,7 @@ impl HistoryLoader {
         let mut pages = self.pending_pages.values();
         let repeated_page = pages.find(|page| page.is_repeated_as_slow);
         self.is_own_link_slow |=
-            repeated_page.is_some_and(|page| now >= page.started_at + SLOW_PAGE_DELAY / 2);
+            repeated_page.is_some_and(|page| now >= page.started_at + LASTING_DURATION / 2);
         let mut may_repeat = repeated_page.is_none() && !self.is_own_link_slow;
         for page in self.pending_pages.values_mut() {
             // A long transfer on a full link has pauses for retransmissions.
@@ -110,7 +106,8 @@ impl HistoryLoader {
                 .max((page.last_progress_at - page.started_at) / 2);
             if now >= page.last_progress_at + max_idle_duration {
                 page.start_attempt(self.upstream_rank, upstreams, environment);
-            } else if now >= page.started_at + SLOW_PAGE_DELAY && std::mem::take(&mut may_repeat) {
+            } else if now >= page.started_at + LASTING_DURATION && std::mem::take(&mut may_repeat) {
+                // Its upstream is sending, but may be the only slow one.
                 page.is_repeated_as_slow = true;
                 page.start_attempt(self.upstream_rank, upstreams, environment);
             }
@@ -226,8 +223,7 @@ impl PendingPage {
             self.asked_upstreams.push(id);
             // A shield may first have to load the page itself.
             let round_trip = upstream.get_link_round_trip() + upstream.get_origin_round_trip();
-            self.hedge_delay =
-                (MIN_HEDGE_DELAY + 2 * round_trip) * self.asked_upstreams.len() as u32;
+            self.hedge_delay = (MARGIN + 2 * round_trip) * self.asked_upstreams.len() as u32;
             (self.started_at, self.last_progress_at) = (environment.now, environment.now);
             environment.push_action(Action::FetchHistory(id, self.request));
         }

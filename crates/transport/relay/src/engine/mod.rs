@@ -53,6 +53,7 @@ use crate::{Event, Freshness, RelayState, Shared};
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Every this many ticks, failed prefetches are repeated and unread fills are cancelled.
 const TICKS_PER_SWEEP: u64 = 5;
+pub(crate) const SWEEP_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(TICKS_PER_SWEEP as u32);
 /// A timer that is later than this means that this process did not run.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(30);
 /// How long after a late timer this process counts as short of CPU.

@@ -11,9 +11,6 @@ use parking_lot::Mutex;
 
 use super::{Action, AttemptId, Environment, UpstreamId};
 
-/// The request for the preceding part is among this many of the newest actions, or is not joined.
-const MAX_ACTION_DISTANCE: usize = 8;
-
 /// The state that the attempts of one request share.
 #[derive(Clone)]
 pub(super) struct RangeProgress(Arc<Mutex<RangeState>>);
@@ -57,8 +54,8 @@ impl Environment {
             key,
             serial: self.attempt_count + 1,
         };
-        let mut actions = self.actions.iter_mut().rev().take(MAX_ACTION_DISTANCE);
-        actions.find_map(|action| match action {
+        let mut actions = self.actions.iter_mut();
+        match actions.rfind(|action| matches!(action, Action::StartFetch(..)))? {
             Action::StartFetch(first, upstream, request)
                 if priority != Priority::Live
                     && request.priority == priority
@@ -68,7 +65,7 @@ impl Environment {
                 Some((*upstream, request))
             }
             _ => None,
-        })
+        }
     }
 
     /// Starts an attempt for the one part of `request`, and returns its serial. With

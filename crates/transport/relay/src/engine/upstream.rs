@@ -17,9 +17,10 @@ use crate::PathState;
 
 /// A fault that has lasted this long is not transient. TCP's retransmission backoff can outlast an
 /// outage, so a silent connection is then replaced.
-const LASTING_DURATION: Duration = Duration::from_millis(1500);
-/// "No leader" counts as healthy for this long, so that an election changes no upstream.
-const ELECTION_GRACE: Duration = Duration::from_millis(320);
+pub(super) const LASTING_DURATION: Duration = Duration::from_millis(1500);
+/// An origin that has had no leader, or has not answered, for less than this may only be in an
+/// election or busy, which changes no upstream.
+pub(super) const ORIGIN_GRACE: Duration = Duration::from_millis(320);
 pub(super) const MAX_PENDING_PROBES: usize = 1024;
 /// A fetch on an idle connection needs one for its request, and two while the window grows.
 const FETCH_ROUND_TRIPS: u32 = 3;
@@ -272,7 +273,7 @@ impl Upstream {
                 Health::Failing
             }
             (Health::Leaderless, since)
-                if now < since + ELECTION_GRACE && self.health == Health::Healthy =>
+                if now < since + ORIGIN_GRACE && self.health == Health::Healthy =>
             {
                 Health::Healthy
             }

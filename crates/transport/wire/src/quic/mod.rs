@@ -3,6 +3,7 @@
 //! TCP costs less CPU time, so a caller changes only after the server has reported loss. A server
 //! listens on the UDP port with the number of its TCP port. `journal/packet-loss.md` compares the two.
 
+mod duplication;
 mod rate;
 
 use std::{
@@ -19,14 +20,17 @@ use livetier_node::{
     tls::{Identity, NodeTls},
 };
 use quinn::{
-    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, Incoming, RecvStream,
-    SendStream, ServerConfig, TokioRuntime, TransportConfig, VarInt,
+    AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Connection, Endpoint, EndpointConfig,
+    Incoming, RecvStream, Runtime, SendStream, ServerConfig, TokioRuntime, TransportConfig, VarInt,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
     rustls::{client::Resumption, pki_types::CertificateDer},
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use self::rate::RateControllerFactory;
+use self::{
+    duplication::{DuplicateBytes, DuplicatingSocket},
+    rate::RateControllerFactory,
+};
 use crate::server::UNSENT_SOCKET_BYTES;
 
 const APPLICATION_PROTOCOL: &[u8] = b"livetier";
@@ -49,6 +53,13 @@ pub struct QuicTransport {
     receiver: RecvStream,
 }
 
+/// The UDP port of a server. Clones share it.
+#[derive(Clone)]
+pub(crate) struct QuicListener {
+    endpoint: Endpoint,
+    socket: Arc<DuplicatingSocket>,
+}
+
 impl QuicTransport {
     /// Connects from a new socket. It fails unless the server at `address` is `peer`.
     pub async fn connect_peer(
@@ -61,13 +72,16 @@ impl QuicTransport {
         crypto.resumption = Resumption::disabled();
         let crypto = QuicClientConfig::try_from(crypto).map_err(io::Error::other)?;
         let mut config = ClientConfig::new(Arc::new(crypto));
-        config.transport_config(build_transport_config().into());
+        config.transport_config(build_transport_config(DuplicateBytes::default()).into());
         let local_address = match address {
             SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
             SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
         };
-        let connecting =
-            bind_endpoint(local_address, None)?.connect_with(config, address, &peer.to_dns_name());
+        let connecting = create_endpoint(bind_socket(local_address)?, None)?.connect_with(
+            config,
+            address,
+            &peer.to_dns_name(),
+        );
         let connection = connecting.map_err(io::Error::other)?.await?;
         let (sender, receiver) = connection.open_bi().await?;
         Ok(Self {
@@ -77,20 +91,46 @@ impl QuicTransport {
         })
     }
 
+    /// Returns a handle that keeps the connection open, so that it can still deliver its last bytes.
+    pub(crate) fn clone_connection(&self) -> Connection {
+        self.connection.clone()
+    }
+}
+
+impl QuicListener {
+    pub(crate) fn bind(address: SocketAddr, tls: &NodeTls) -> io::Result<Self> {
+        let socket = DuplicatingSocket::new(bind_socket(address)?);
+        let config = build_server_config(tls, DuplicateBytes::default())?;
+        let endpoint = create_endpoint(socket.clone(), Some(config))?;
+        Ok(Self { endpoint, socket })
+    }
+
+    /// Returns the next client that has proved its address, as in TCP, before it costs a handshake.
+    pub(crate) async fn wait_for_client(&self) -> Option<Incoming> {
+        loop {
+            match self.endpoint.accept().await? {
+                incoming if incoming.remote_address_validated() => return Some(incoming),
+                incoming => drop(incoming.retry()),
+            }
+        }
+    }
+
     /// Completes the handshake of `incoming`, with the checks of [`NodeTls::accept_peer`].
     pub(crate) async fn accept_peer(
+        &self,
         incoming: Incoming,
         tls: &NodeTls,
         allowed_roles: &[Role],
-    ) -> io::Result<(Self, Identity)> {
-        let connecting = incoming.accept_with(build_server_config(tls)?.into())?;
+    ) -> io::Result<(QuicTransport, Identity)> {
+        let duplicate_bytes = self.socket.register_client(incoming.remote_address());
+        let connecting = incoming.accept_with(build_server_config(tls, duplicate_bytes)?.into())?;
         tls.limit_handshake(async {
             let connection = connecting.await?;
             let chain = connection.peer_identity();
             let chain = chain.and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
             let identity = tls.authorize_peer(&chain.unwrap_or_default(), allowed_roles)?;
             let (sender, receiver) = connection.accept_bi().await?;
-            let transport = Self {
+            let transport = QuicTransport {
                 connection,
                 sender,
                 receiver,
@@ -99,23 +139,20 @@ impl QuicTransport {
         })
         .await
     }
-
-    /// Returns a handle that keeps the connection open, so that it can still deliver its last bytes.
-    pub(crate) fn clone_connection(&self) -> Connection {
-        self.connection.clone()
-    }
 }
 
-/// Listens for QUIC connections on `address`.
-pub(crate) fn bind_server(address: SocketAddr, tls: &NodeTls) -> io::Result<Endpoint> {
-    bind_endpoint(address, Some(build_server_config(tls)?))
-}
-
-fn bind_endpoint(address: SocketAddr, config: Option<ServerConfig>) -> io::Result<Endpoint> {
+fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
     let socket = UdpSocket::bind(address)?;
     socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    Endpoint::new(
+    TokioRuntime.wrap_udp_socket(socket)
+}
+
+fn create_endpoint(
+    socket: Arc<dyn AsyncUdpSocket>,
+    config: Option<ServerConfig>,
+) -> io::Result<Endpoint> {
+    Endpoint::new_with_abstract_socket(
         EndpointConfig::default(),
         config,
         socket,
@@ -123,12 +160,12 @@ fn bind_endpoint(address: SocketAddr, config: Option<ServerConfig>) -> io::Resul
     )
 }
 
-fn build_server_config(tls: &NodeTls) -> io::Result<ServerConfig> {
+fn build_server_config(tls: &NodeTls, duplicate_bytes: DuplicateBytes) -> io::Result<ServerConfig> {
     let mut crypto = tls.copy_server_config();
     crypto.alpn_protocols = vec![APPLICATION_PROTOCOL.into()];
     crypto.send_tls13_tickets = 0;
     let crypto = QuicServerConfig::try_from(crypto).map_err(io::Error::other)?;
-    let mut transport = build_transport_config();
+    let mut transport = build_transport_config(duplicate_bytes);
     transport
         .max_concurrent_bidi_streams(VarInt::from_u32(1))
         .keep_alive_interval(Some(PING_INTERVAL));
@@ -137,7 +174,7 @@ fn build_server_config(tls: &NodeTls) -> io::Result<ServerConfig> {
     Ok(config)
 }
 
-fn build_transport_config() -> TransportConfig {
+fn build_transport_config(duplicate_bytes: DuplicateBytes) -> TransportConfig {
     let mut acknowledgements = AckFrequencyConfig::default();
     acknowledgements
         .ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into())
@@ -150,7 +187,7 @@ fn build_transport_config() -> TransportConfig {
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
         .initial_rtt(INITIAL_ROUND_TRIP)
         .ack_frequency_config(Some(acknowledgements))
-        .congestion_controller_factory(Arc::new(RateControllerFactory));
+        .congestion_controller_factory(Arc::new(RateControllerFactory(duplicate_bytes)));
     config
 }
 

@@ -6,12 +6,14 @@
 
 use std::{
     any::Any,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
+
+use super::duplication::DuplicateBytes;
 
 /// 100 Mbit/s, at which a key frame of the reference ladder takes about 50 ms.
 const INITIAL_BYTES_PER_S: f64 = 12.5e6;
@@ -30,7 +32,7 @@ const MIN_ROUND_BYTES: u64 = 128 << 10;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(25);
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
 
-pub(super) struct RateControllerFactory;
+pub(super) struct RateControllerFactory(pub(super) DuplicateBytes);
 
 #[derive(Clone)]
 struct RateController {
@@ -42,16 +44,17 @@ struct RateController {
     lowered_at: Instant,
     acknowledged_bytes: u64,
     lost_bytes: u64,
+    duplicate_bytes: DuplicateBytes,
 }
 
 impl ControllerFactory for RateControllerFactory {
     fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
-        Box::new(RateController::new(now))
+        Box::new(RateController::new(self.0.clone(), now))
     }
 }
 
 impl RateController {
-    fn new(now: Instant) -> Self {
+    fn new(duplicate_bytes: DuplicateBytes, now: Instant) -> Self {
         Self {
             bytes_per_s: INITIAL_BYTES_PER_S,
             round_trip: Duration::ZERO,
@@ -59,6 +62,7 @@ impl RateController {
             lowered_at: now,
             acknowledged_bytes: 0,
             lost_bytes: 0,
+            duplicate_bytes,
         }
     }
 
@@ -99,6 +103,10 @@ impl Controller for RateController {
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
         self.record_packets(sent, 0, lost_bytes, now);
+        // Duplicates would add to a congestion, and a longer run of losses is an outage.
+        if self.bytes_per_s >= INITIAL_BYTES_PER_S && lost_bytes <= MIN_WINDOW_BYTES {
+            (self.duplicate_bytes).fetch_add(lost_bytes as usize, Ordering::Relaxed);
+        }
     }
 
     fn on_mtu_update(&mut self, _mtu: u16) {}
@@ -129,7 +137,7 @@ mod tests {
     /// loses `loss_ratio`, and everything above `capacity`. Returns the rates of the last 10 s.
     fn list_rates(offered: f64, capacity: f64, loss_ratio: f64) -> Vec<f64> {
         let (start, step) = (Instant::now(), Duration::from_millis(10));
-        let mut controller = RateController::new(start);
+        let mut controller = RateController::new(DuplicateBytes::default(), start);
         let rates = (0..3000).map(|index| {
             let sent = offered.min(controller.bytes_per_s) * step.as_secs_f64();
             let delivered = sent.min(capacity * step.as_secs_f64()) * (1.0 - loss_ratio);

@@ -10,14 +10,12 @@ use crate::engine::{
     Environment, TICKS_PER_SWEEP, UpstreamId, UpstreamSpec,
     estimator::MARGIN,
     job::{Attempt, Job, MAX_ATTEMPTS},
-    upstream::{Health, Upstream},
+    upstream::{Health, ORIGIN_GRACE, Upstream},
     upstreams::Upstreams,
 };
 
 const TICKS_PER_IDLE_PROBE: u64 = 20;
-/// An origin that has left a probe unanswered for less than this may only be busy.
-const MIN_ORIGIN_SILENCE: Duration = Duration::from_millis(320);
-/// One whose answer is this late has failed, whatever the load of this machine.
+/// An origin whose answer is this late has failed, whatever the load of this machine.
 const MAX_ORIGIN_SILENCE: Duration = Duration::from_millis(500);
 /// The wait for a live part from an origin that answers. The part then still arrives within 1 s.
 const SLOW_ORIGIN_WAIT: Duration = Duration::from_millis(550);
@@ -184,14 +182,14 @@ fn may_repeat_origin_fetch(
         true => {
             let min_silence = match has_peer || is_starved {
                 true => MAX_ORIGIN_SILENCE + origin.get_link_round_trip(),
-                false => MIN_ORIGIN_SILENCE,
+                false => ORIGIN_GRACE,
             };
             let last_byte_at = match is_live {
                 true => origin.last_live_byte_at,
                 false => origin.last_bulk_byte_at,
             };
             origin.get_silence_duration(now) >= extend_wait(min_silence, [is_in_slow_start])
-                && now >= last_byte_at + MIN_ORIGIN_SILENCE
+                && now >= last_byte_at + ORIGIN_GRACE
         }
     };
     if has_failed {
