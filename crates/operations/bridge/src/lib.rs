@@ -5,6 +5,7 @@
 //! confirmed each fragment.
 
 mod engine;
+mod flv;
 mod gateway;
 mod input;
 mod listener;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 
-use crate::probe::InputTrack;
+use crate::{input::Container, probe::InputTrack};
 
 /// The height and the kbit/s of each rendition of `--ladder`.
 const LADDER: [(u32, u32); 5] = [
@@ -30,7 +30,11 @@ pub(crate) struct Output {
 }
 
 /// Returns the outputs for the first video track and each audio track that has media.
-pub(crate) fn plan_outputs(tracks: &[InputTrack], encodes_ladder: bool) -> Result<Vec<Output>> {
+pub(crate) fn plan_outputs(
+    tracks: &[InputTrack],
+    container: Container,
+    encodes_ladder: bool,
+) -> Result<Vec<Output>> {
     let mut outputs = match tracks.iter().find(|track| track.codec_type == "video") {
         Some(video) if video.codec_name.is_empty() => bail!("ffmpeg does not know its video codec"),
         Some(video) if video.height == 0 => bail!(
@@ -53,7 +57,7 @@ pub(crate) fn plan_outputs(tracks: &[InputTrack], encodes_ladder: bool) -> Resul
                 audio.index
             );
         } else {
-            outputs.push(plan_audio(audio, index, &outputs));
+            outputs.push(plan_audio(audio, container, index, &outputs));
         }
     }
     for track in tracks
@@ -114,7 +118,12 @@ fn plan_ladder(video: &InputTrack) -> Vec<Output> {
 }
 
 /// A language names a track, so that the name survives a change of the tracks' order.
-fn plan_audio(audio: &InputTrack, audio_index: usize, outputs: &[Output]) -> Output {
+fn plan_audio(
+    audio: &InputTrack,
+    container: Container,
+    audio_index: usize,
+    outputs: &[Output],
+) -> Output {
     let language = &audio.tags.language;
     let is_language = language.len() == 3 && language.bytes().all(|byte| byte.is_ascii_lowercase());
     let mut name = if is_language {
@@ -125,12 +134,11 @@ fn plan_audio(audio: &InputTrack, audio_index: usize, outputs: &[Output]) -> Out
     if outputs.iter().any(|output| output.name == name) {
         name += &format!("{}", audio_index + 1);
     }
-    let (treatment, codec_options) = match &*audio.codec_name {
-        "aac" => ("copied", "-c copy -tag:a mp4a -bsf:a aac_adtstoasc".into()),
-        _ => (
-            "converted to aac",
-            format!("-c:a aac -b:a {}k", 64 * audio.channels.min(8)),
-        ),
+    let kbit_per_s = (96 * audio.channels).min(384);
+    let (treatment, codec_options) = match (container, &*audio.codec_name) {
+        (Container::Flv, "aac") => ("copied", "-c copy -tag:a mp4a".into()),
+        // Any frame in MPEG-TS can change the channels or the sample rate, which CMAF states only once.
+        _ => ("encoded as aac", format!("-c:a aac -b:a {kbit_per_s}k")),
     };
     Output {
         name,
@@ -147,7 +155,7 @@ mod tests {
 
     fn list_names(tracks: Value, encodes_ladder: bool) -> Result<Vec<String>> {
         let tracks: Vec<InputTrack> = serde_json::from_value(tracks).unwrap();
-        let outputs = plan_outputs(&tracks, encodes_ladder)?;
+        let outputs = plan_outputs(&tracks, Container::MpegTs, encodes_ladder)?;
         Ok(outputs.into_iter().map(|output| output.name).collect())
     }
 
@@ -173,6 +181,16 @@ mod tests {
             list_names(json!(tracks), false).unwrap().join(" "),
             "audio-eng audio-eng2 audio audio4 audio-spa"
         );
+    }
+
+    #[test]
+    fn aac_is_copied_only_from_a_container_whose_changes_start_a_run() {
+        let track = json!({"codec_type": "audio", "codec_name": "aac", "channels": 2});
+        let tracks = [serde_json::from_value(track).unwrap()];
+        for (container, is_copied) in [(Container::Flv, true), (Container::MpegTs, false)] {
+            let outputs = plan_outputs(&tracks, container, false).unwrap();
+            assert_eq!(outputs[0].options.contains("-c copy"), is_copied);
+        }
     }
 
     #[test]

@@ -1,10 +1,9 @@
-//! Receives RTMP, and writes its media as FLV. ffmpeg's own listener accepts any stream key.
+//! Receives RTMP. ffmpeg's own listener accepts any stream key.
 
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use bytes::{BufMut, Bytes, BytesMut};
 use rml_rtmp::{
     handshake::{Handshake, HandshakeProcessResult, PeerType},
     sessions::{ServerSession, ServerSessionConfig, ServerSessionEvent, ServerSessionResult},
@@ -17,7 +16,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::input::{Container, Input};
+use crate::{
+    flv::{FlvWriter, TagType},
+    input::Input,
+};
 
 /// The limit for a stream key, and for any silence after it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,10 +27,6 @@ const MAX_CONNECTION_COUNT: usize = 256;
 /// What a sender may send before its stream key: 3,073 bytes of handshake, and a few commands. It
 /// bounds the memory and the nesting of what is parsed.
 const MAX_SETUP_BYTES: usize = 6 << 10;
-/// Version 1, with audio and video, and the size 0 of a previous tag.
-const FLV_HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
-const AUDIO_TAG: u8 = 8;
-const VIDEO_TAG: u8 = 9;
 
 struct Connection {
     socket: TcpStream,
@@ -76,22 +74,21 @@ async fn receive_media(
     );
     let mut connection = setup.await.context("it sent no stream key in time")??;
     tracing::info!("{} has connected", connection.socket.peer_addr()?);
-    let (writer, input) = Input::create(Container::Flv);
-    inputs.send(input).await?;
-    writer.write_chunk(Bytes::from_static(FLV_HEADER)).await?;
+    let mut writer = FlvWriter::start(inputs).await?;
     loop {
         let event = timeout(IDLE_TIMEOUT, connection.read_event()).await;
-        let tag = match event.with_context(|| format!("it was silent for {IDLE_TIMEOUT:?}"))?? {
-            Some(ServerSessionEvent::AudioDataReceived {
-                data, timestamp, ..
-            }) => encode_tag(AUDIO_TAG, timestamp.value, &data),
-            Some(ServerSessionEvent::VideoDataReceived {
-                data, timestamp, ..
-            }) => encode_tag(VIDEO_TAG, timestamp.value, &data),
-            Some(ServerSessionEvent::PublishStreamFinished { .. }) | None => return Ok(()),
-            Some(_) => continue,
-        };
-        writer.write_chunk(tag).await?;
+        let (tag_type, timestamp, data) =
+            match event.with_context(|| format!("it was silent for {IDLE_TIMEOUT:?}"))?? {
+                Some(ServerSessionEvent::AudioDataReceived {
+                    data, timestamp, ..
+                }) => (TagType::Audio, timestamp, data),
+                Some(ServerSessionEvent::VideoDataReceived {
+                    data, timestamp, ..
+                }) => (TagType::Video, timestamp, data),
+                Some(ServerSessionEvent::PublishStreamFinished { .. }) | None => return Ok(()),
+                Some(_) => continue,
+            };
+        writer.write_tag(tag_type, timestamp.value, data).await?;
     }
 }
 
@@ -209,32 +206,5 @@ impl Connection {
             }
         }
         Ok(())
-    }
-}
-
-/// An RTMP message has the payload of an FLV tag, and its length has 24 bits too.
-fn encode_tag(tag_type: u8, timestamp_ms: u32, payload: &[u8]) -> Bytes {
-    let mut tag = BytesMut::with_capacity(payload.len() + 15);
-    tag.put_u8(tag_type);
-    tag.put_uint(payload.len() as u64, 3);
-    // The highest byte of the timestamp comes last.
-    tag.put_u32(timestamp_ms.rotate_left(8));
-    tag.put_uint(0, 3);
-    tag.put_slice(payload);
-    tag.put_u32(tag.len() as u32);
-    tag.freeze()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A timestamp exceeds 24 bits after 4.7 hours.
-    #[test]
-    fn tag_has_the_extended_timestamp() {
-        assert_eq!(
-            encode_tag(VIDEO_TAG, 0x0102_0304, b"x"),
-            &b"\x09\0\0\x01\x02\x03\x04\x01\0\0\0x\0\0\0\x0c"[..]
-        );
     }
 }

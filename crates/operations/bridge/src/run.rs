@@ -35,7 +35,8 @@ async fn convert_and_upload(
     let (tracks, probed_chunks) = probe_input(&mut input)
         .await
         .context("the input is unusable")?;
-    let outputs = plan_outputs(&tracks, options.encodes_ladder).context("the input is unusable")?;
+    let outputs = plan_outputs(&tracks, input.container, options.encodes_ladder)
+        .context("the input is unusable")?;
     // Only this user can open the directory, and ffmpeg never sees the ingest token.
     let socket_directory = tempfile::Builder::new()
         .permissions(Permissions::from_mode(0o700))
