@@ -1,5 +1,6 @@
 //! Encoders and `livetier publish` against a running cluster, judged by what an edge serves.
 
+mod archive;
 mod bridge;
 mod broadcast;
 #[path = "../support/clock.rs"]

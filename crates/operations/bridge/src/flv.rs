@@ -75,7 +75,7 @@ fn is_sequence_header(tag_type: TagType, payload: &[u8]) -> bool {
         // Sound format 10 is AAC.
         (TagType::Audio, [format, 0, ..]) => format >> 4 == 10,
         // Enhanced RTMP sets the highest bit, and has the packet type in the lowest four.
-        (TagType::Video, [flags @ 0x80.., ..]) => flags & 0xf == 0,
+        (TagType::Video, [flags @ 0x80..=0xff, ..]) => flags & 0xf == 0,
         // Codec 7 is H.264.
         (TagType::Video, [flags, 0, ..]) => flags & 0xf == 7,
         _ => false,

@@ -34,7 +34,7 @@ pub const DASH_DURATION_PARAMETER: &str = "duration";
 #[derive(Clone, Copy, Debug)]
 pub struct DashOptions<'a> {
     pub delivery: &'a Delivery,
-    /// The URL of the time source, relative to the stream's directory.
+    /// The URL of the time source, relative to the stream's directory. An archive has none.
     pub time_url: &'a str,
     /// The URL from which the player reloads the manifest, relative to the stream's directory.
     pub reload_url: &'a str,
@@ -322,6 +322,9 @@ impl ManifestWriter<'_> {
     }
 
     fn render_trailer(&self) -> String {
+        if self.options.time_url.is_empty() {
+            return "</MPD>\n".into();
+        }
         // dash.js resolves the URL against the page on its first attempt, and then takes the second source.
         let mut text = format!(
             " <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:http-xsdate:2014\" value=\"{}\"/>\n \
