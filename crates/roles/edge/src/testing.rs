@@ -65,6 +65,8 @@ impl ManualEdge {
             is_closing: Default::default(),
             audience: Default::default(),
             sessions: Default::default(),
+            stream_totals: Default::default(),
+            usage_ledger: Default::default(),
             access_log: tokio::sync::mpsc::channel(1).0,
             environment: Default::default(),
             reports: vec![Default::default()],
@@ -326,6 +328,7 @@ mod tests {
             name: "final".into(),
             definition: build_definition(track_count).into(),
             superseded_tracks: Default::default(),
+            has_raised_limits: false,
             tracks: vec![Default::default(); track_count],
             ended: false,
         };

@@ -9,6 +9,7 @@ use livetier_sequencer::sources::Fingerprint;
 use super::{
     generations::Order,
     runs::{Runs, Version},
+    signals::find_invalid_event,
     sources::Sources,
     spool::{FragmentId, FragmentInfo, Media, WRITE_DELAY_US},
     types::{Context, RequestId},
@@ -210,6 +211,12 @@ impl Request {
         Some((run, runs.named.find_lookup_source(run, lacks_section)?))
     }
 
+    /// Returns the arrival of the first item that waits for the first lookup of its run.
+    pub fn find_held_arrival_us(&self, runs: &Runs) -> Option<i64> {
+        runs.named.find_lookup_source(self.run.as_deref()?, false)?;
+        Some(self.items.front()?.1)
+    }
+
     /// Whether the request may still bring the samples of `hole_us`, which `next` follows.
     pub fn may_fill_hole(&self, hole_us: &Range<i64>, next: &FragmentInfo) -> bool {
         let binding = self.binding.as_ref();
@@ -398,6 +405,7 @@ impl Request {
             init: binding.init.clone(),
             fragment: Arc::new(fragment.shift_time(&binding.init, binding.shift_us)?),
         };
+        (target.reports).extend(find_invalid_event(&media.fragment, &media.init));
         let was_continuous = std::mem::take(&mut binding.is_continuous);
         let mut info = FragmentInfo {
             track: binding.track.clone(),

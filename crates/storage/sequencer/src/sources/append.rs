@@ -3,8 +3,8 @@
 use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, MAX_TRACKS, validate_name};
 
 use super::{
-    AppendRequest, GatewayReport, MAX_APPEND_PARTS, Recording, Source, SourcePart, StreamSources,
-    TrackAppend, recording::is_in_order,
+    AppendRequest, GatewayReport, MAX_APPEND_EVENTS, MAX_APPEND_PARTS, Recording, Source,
+    SourceEvent, SourcePart, StreamSources, TrackAppend, recording::is_in_order,
 };
 use crate::{MAX_STREAMS, Rejection, Sequencer, dates::DATE_RANGE_US, parts::validate_size};
 
@@ -70,6 +70,9 @@ impl Sequencer {
                     entry.arrival_index.insert(key);
                 }
             }
+        }
+        if is_stored {
+            entry.assign_events(request);
         }
         entry.record_report(request, is_complete, now_us, self.clock_ms);
         Ok(is_stored)
@@ -140,6 +143,9 @@ impl StreamSources {
             });
             source.tracks.insert(append.track.clone(), created);
         }
+        if let Some(source) = self.sources.get_mut(&request.source) {
+            source.insert_events(&append.events);
+        }
         true
     }
 
@@ -157,6 +163,8 @@ impl StreamSources {
         }
         let report: &mut GatewayReport = self.gateways.entry(request.gateway.clone()).or_default();
         (report.received_at_us, report.clock_ms) = (now_us, clock_ms);
+        let step_us = (request.clock_step_us.as_ref()).map(|step_us| (step_us.start, step_us.end));
+        report.clock_step_us = report.clock_step_us.max(step_us);
         if is_complete {
             report.complete_at_us = report.complete_at_us.max(request.complete_at_us);
         }
@@ -182,6 +190,9 @@ impl AppendRequest {
         validate_time("sent_at_us", self.sent_at_us)?;
         validate_time("started_at_us", self.started_at_us)?;
         validate_time("complete_at_us", self.complete_at_us)?;
+        let mut steps_us =
+            (self.clock_step_us.iter()).flat_map(|step_us| [step_us.start, step_us.end]);
+        steps_us.try_for_each(|time_us| validate_time("clock_step_us", time_us))?;
         check_count("tracks of the request", self.tracks.len(), MAX_TRACKS)?;
         let part_count = self.tracks.iter().map(|append| append.parts.len()).sum();
         check_count("parts of the request", part_count, MAX_APPEND_PARTS)?;
@@ -202,6 +213,20 @@ fn validate_append(append: &TrackAppend) -> Result<(), Rejection> {
         let description = "the initialization section's size in bytes";
         validate_size(description, bytes.len() as u64, MAX_INIT_BYTES as u64)?;
     }
+    check_count("keys of an append", append.keys.len(), append.parts.len())?;
+    for (_, key) in &append.keys {
+        check_count(
+            "bytes in a key's pssh boxes",
+            key.pssh.len(),
+            MAX_INIT_BYTES,
+        )?;
+    }
+    check_count(
+        "events of an append",
+        append.events.len(),
+        MAX_APPEND_EVENTS,
+    )?;
+    append.events.iter().try_for_each(SourceEvent::validate)?;
     append.parts.iter().try_for_each(validate_part)?;
     match (append.parts.array_windows()).find(|[earlier, later]| !is_in_order(earlier, later)) {
         Some([_, later]) => Err(Rejection::Invalid(format!(
@@ -246,7 +271,7 @@ pub(super) fn validate_time(field: &str, time_us: i64) -> Result<(), Rejection> 
     )))
 }
 
-fn check_count(items: &str, count: usize, maximum: usize) -> Result<(), Rejection> {
+pub(super) fn check_count(items: &str, count: usize, maximum: usize) -> Result<(), Rejection> {
     if count <= maximum {
         return Ok(());
     }
