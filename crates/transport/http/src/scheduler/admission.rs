@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::meter::MIN_LIMIT;
-use super::protection::{Member, PROTECTED_UTILIZATION, find_rank};
+use super::protection::{Member, find_rank};
 use super::queues::Class;
 use super::{Client, Scheduler, Status};
 use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
@@ -55,6 +55,8 @@ pub struct Admission {
     pub admitted_count: usize,
     /// Those of them that are new and starting.
     starting_count: usize,
+    /// The active connections that were shed or refused, at the last sample.
+    waiting_count: usize,
     pub shed_total: u64,
     closed_until: Instant,
     strict_until: Instant,
@@ -70,6 +72,7 @@ impl Admission {
         Self {
             admitted_count: 0,
             starting_count: 0,
+            waiting_count: 0,
             shed_total: 0,
             closed_until: now,
             strict_until: now,
@@ -195,11 +198,13 @@ impl Scheduler {
         self.meter.record_loop_time(loop_time);
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
         let (mut members, mut total_usage) = (Vec::with_capacity(self.admission.admitted_count), 0);
-        self.admission.starting_count = 0;
+        (self.admission.starting_count, self.admission.waiting_count) = (0, 0);
         for (_, client) in &mut self.clients {
             if now < client.turn_time + ACTIVITY_TIMEOUT {
                 members.extend(client.to_member(now));
                 self.admission.starting_count += client.count_startups(now);
+                self.admission.waiting_count +=
+                    usize::from(client.is_interrupted() || client.status == Status::Refused);
             }
             if is_new_period {
                 total_usage += std::mem::take(&mut client.usage);
@@ -330,14 +335,23 @@ impl Scheduler {
             && (applicant != Applicant::New || self.has_startup_room(is_retry))
     }
 
-    /// A saturated thread postpones work, which lowers the measured time of each connection. The limit of
-    /// the protection has no such bias, and follows a slowdown sooner.
+    /// A saturated thread postpones work, which lowers the measured time of each connection, but not its speed.
+    /// The ordinary limit applies if it has room for all who wait, so that an overload ends at once.
     fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
+        let Admission {
+            admitted_count,
+            waiting_count,
+            ..
+        } = self.admission;
+        let ordinary_limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)?;
+        if admitted_count + waiting_count < ordinary_limit && !self.protection.has_shortage() {
+            return Some(ordinary_limit);
+        }
         let limit = self.meter.compute_limit(utilization)?;
-        let protected_limit = (self.protection.limit).map_or(limit, |limit| {
-            (limit * utilization / PROTECTED_UTILIZATION) as usize
-        });
-        Some(limit.min(protected_limit.max(MIN_LIMIT)))
+        let share = utilization - self.meter.get_refusal_share();
+        let strict_limit = (self.protection.compute_mean_capacity())
+            .map_or(limit, |capacity| (share * capacity) as usize);
+        Some(limit.min(strict_limit.max(MIN_LIMIT)))
     }
 
     fn has_startup_room(&self, is_retry: bool) -> bool {

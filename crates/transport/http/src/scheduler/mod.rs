@@ -47,15 +47,13 @@ const MAX_POLL_WAIT: Duration = Duration::from_millis(400);
 const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
 /// Such a hold is expected for this long after such a response, and for the first request.
 const POLLING_DURATION: Duration = Duration::from_secs(7);
-/// A connection that is not admitted gets its late turns at this period, each at its own phase. Connections
-/// that were shed together would otherwise take a quarter of some rounds, and nothing of the others.
-const INTERRUPTED_TURN_PERIOD: Duration = Duration::from_millis(800);
 /// Its multiples are spread evenly from 0 to 1, modulo 1.
 const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
 const MAX_RETRY_WAIT: Duration = Duration::from_millis(750);
-/// A handshake that is expected, or has no other before it, is served like a first request, unless this many
-/// of those wait. So a crowd takes at most 6% of the thread that way.
+/// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
+/// shares an admitted client's address takes at most 6% of the thread that way. Any other is served so if no
+/// handshake and fewer than half as many first requests wait.
 const MAX_EXPECTED_COUNT: usize = 64;
 /// The usual connections of a client that has one request at a time on each.
 const SERIAL_CONNECTION_COUNT: usize = 4;
@@ -285,7 +283,6 @@ impl Scheduler {
                 MAX_INTERRUPTED_POLL_WAIT
             }
             true => MAX_POLL_WAIT,
-            false if client.is_interrupted() => INTERRUPTED_TURN_PERIOD,
             false => MAX_INPUT_WAIT,
         };
         client
@@ -377,10 +374,15 @@ impl Scheduler {
         if std::mem::replace(&mut client.has_had_input, true) {
             return;
         }
-        let has_room = self.queues.count_members(&[Class::Arrival]) < MAX_EXPECTED_COUNT;
+        let waiting_count = self.queues.count_members(&[Class::Arrival]);
         let is_first = !is_surge && self.queues.peek_first(Class::Handshake).is_none();
         client.status = match (client.status, client.is_expected) {
-            (Status::AwaitingHello, is_expected) if has_room && (is_expected || is_first) => {
+            (Status::AwaitingHello, true) if waiting_count < MAX_EXPECTED_COUNT => {
+                Status::Undecided
+            }
+            (Status::AwaitingHello, false)
+                if is_first && waiting_count < MAX_EXPECTED_COUNT / 2 =>
+            {
                 Status::Undecided
             }
             (Status::Undecided, false) if is_surge => Status::AwaitingHello,
@@ -418,11 +420,11 @@ impl Scheduler {
         }
     }
 
-    /// Returns the time until the phase of the connection at `index` in [`INTERRUPTED_TURN_PERIOD`].
+    /// Returns the time until the phase of the connection at `index` in a period of [`MAX_INPUT_WAIT`].
+    /// Connections that were shed together would otherwise take a quarter of some rounds, and nothing of others.
     fn compute_phase_wait(&self, index: usize, now: Instant) -> Duration {
-        let period_count = (now - self.start_time).div_duration_f64(INTERRUPTED_TURN_PERIOD);
-        INTERRUPTED_TURN_PERIOD
-            .mul_f64((index as f64 * GOLDEN_RATIO - period_count).rem_euclid(1.0))
+        let period_count = (now - self.start_time).div_duration_f64(MAX_INPUT_WAIT);
+        MAX_INPUT_WAIT.mul_f64((index as f64 * GOLDEN_RATIO - period_count).rem_euclid(1.0))
     }
 
     /// A crowd that resumes may come from the spare server, whose failure is reported later.
@@ -523,7 +525,7 @@ impl Client {
         let deadline = match (self.status, self.class) {
             (Status::AwaitingHello, _) => return self.ready_time + turns::MAX_HANDSHAKE_WAIT,
             (Status::Refused, _) => return self.ready_time + MAX_RETRY_WAIT,
-            _ if self.is_interrupted() => self.ready_time + INTERRUPTED_TURN_PERIOD,
+            _ if self.is_interrupted() => self.ready_time + MAX_INPUT_WAIT,
             (_, Some(Class::Deferred)) => self.ready_time + self.interval * 5 / 4,
             _ => self.get_late_time(),
         };

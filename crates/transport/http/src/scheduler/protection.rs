@@ -10,7 +10,7 @@ use super::TurnReport;
 use super::meter::{LONG_SAMPLE_COUNT, MAX_REFUSAL_SHARE, SHORT_SAMPLE_COUNT, SampleTimes};
 
 /// Protected connections and late turns may take this share of the thread.
-pub const PROTECTED_UTILIZATION: f64 = 0.98;
+const PROTECTED_UTILIZATION: f64 = 0.98;
 /// The speed is the lowest of all windows from this many samples to [`SHORT_SAMPLE_COUNT`].
 const MIN_SAMPLE_COUNT: usize = 3;
 /// A window of no length may contain this much lost time, such as one period of a CPU quota. The tolerance
@@ -70,6 +70,11 @@ impl Protection {
     pub fn find_lasting_capacity(&self) -> Option<usize> {
         let capacity = self.compute_capacity(LASTING_SAMPLE_COUNT + 1)?;
         (self.shortage_count >= LASTING_SAMPLE_COUNT).then_some(capacity as usize)
+    }
+
+    /// Returns the number of connections that would fill the thread at the mean speed of the short window.
+    pub fn compute_mean_capacity(&self) -> Option<f64> {
+        self.compute_capacity(SHORT_SAMPLE_COUNT)
     }
 
     /// Records a late turn for which admitted connections may have waited.

@@ -101,6 +101,7 @@ impl Scheduler {
         let waiting_count = self.queues.count_members(&classes) as f64;
         let elapsed = now - round.start_time;
         match self.protection.limit {
+            _ if self.protection.has_shortage() => false,
             Some(limit) if self.meter.are_arrivals_resuming() => {
                 // A round of a full thread takes the time from its own preemption to that of the next.
                 let full_duration = round.max_duration.saturating_sub(round.max_delay);
@@ -109,7 +110,6 @@ impl Scheduler {
                 elapsed + full_duration.mul_f64(waiting_count / limit.max(1.0))
                     < end.mul_f64(RESUMING_ROUND_SHARE)
             }
-            _ if self.protection.has_shortage() => false,
             // A thread that slows down falls behind this even pace at once.
             _ => {
                 let admitted_count = self.admission.admitted_count.max(1) as f64;

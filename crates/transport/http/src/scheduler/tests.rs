@@ -367,12 +367,12 @@ fn clients_that_were_shed_together_get_their_turns_at_an_even_rate() {
         thread.scheduler.shed_client(index, thread.now);
         thread.scheduler.schedule_input(index, thread.now);
     }
-    let mut turn_counts = [0; 8];
+    let mut turn_counts = [0; 5];
     for client in thread.scheduler.clients.iter().map(|(_, client)| client) {
-        turn_counts[(client.compute_deadline() - thread.now).as_millis() as usize / 100] += 1;
+        turn_counts[(client.compute_deadline() - thread.now).as_millis() as usize / 150] += 1;
     }
     assert!(
-        turn_counts.iter().all(|count| (8..=12).contains(count)),
+        turn_counts.iter().all(|count| (14..=18).contains(count)),
         "{turn_counts:?}"
     );
 }

@@ -130,6 +130,19 @@ fn loss_of_half_the_processor_sheds_only_the_newest_until_it_returns() {
 }
 
 #[test]
+fn new_clients_are_admitted_soon_after_the_processor_returns() {
+    let later_groups = [
+        create_group(0.02, 16.0..30.0),
+        create_group(0.01, 32.5..35.0),
+    ];
+    let setup = Setup {
+        speeds: vec![(16.0..30.0, 0.5)],
+        ..create_setup(0.78, &later_groups)
+    };
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups[3..]));
+}
+
+#[test]
 fn surge_to_three_times_the_capacity_disturbs_no_established_client() {
     let fast_setup = create_setup(0.8, &[create_group(2.2, 16.0..18.0)]);
     let slow_setup = create_setup(0.8, &[create_group(2.2, 16.0..36.0)]);
