@@ -66,6 +66,47 @@ Not tried: the client's address as a hint. It would separate encoders on two hos
 The conclusion is the design's own: inference does not converge, and each rule trades a wrong answer against a refusal. The
 documented commands use run names, and none of this code runs for them.
 
+## The second design: senders and candidate sets
+
+The first module failed properties 1 to 3 in about 1.7% of the simulation's seeds. Another 3.4% were exempt as a whole,
+because they contained an ambiguous sequence somewhere. It had three kinds of candidates with rules of their own: runs,
+pending sections and remembered refusals. It ignored the `mfhd` numbers, and judged a request's delay by its first fragment.
+
+| Decision | Alternative | Why |
+|---|---|---|
+| One record, the sender, for a run's track, an unused section and an encoder without a section | Three lists | An encoder without a section now has a timeline and a clock, so it competes like any other, and survives a restart of the gateway. |
+| A refused request counts as activity of each candidate for which it is on time, or of all | Only the likeliest | Expiring a candidate is a guess unless it is provably silent. Each exception to this rule gave wrong sections. |
+| A request's delay is that of its least delayed fragment so far | That of its first | The first fragment of a whole segment seems late, and that of a short last segment early. A request that was held up ends with a live fragment, which identifies its encoder. |
+| `mfhd` numbers exclude a sender, unless its own have been irregular | Decode times alone | Encoders on the Unix epoch have equal times and delays, and differ only in these. |
+| A request waits 20 ms for the rest of its batch if the track has had another sender | No wait | A pause releases sections and segments of several runs in any order. |
+| A waiting request holds back the gateway's `complete_at_us` | Only the spool does | The planner moved on to the next run, or an `end` took effect, while the request waited. |
+| The planner skips what a copy of a source has published (G75) | Comparing only the selected source, and only arrivals within a target duration | A copy can be late by any time, and lack the leading track. A second encoder with the same test pattern differs in trailing at a steady pace. The state machine is unchanged. |
+
+The checker no longer exempts seeds. If a seed fails, it finds the first request that a gateway has taken for another run's, and
+must prove it to be one of the [listed sequences](../docs/encoders.md#sequences-that-cannot-be-told-apart) from the arrivals alone. It then
+drops that one upload, which changes nothing before it, and the seed must pass. About 1.3% of the seeds need that.
+
+| Stage | Seeds | New | Failed in properties 1 to 3 |
+|---|---|---|---|
+| First version | 3,000 | Yes | 86 |
+| Delays from the least delayed fragment | 3,000 | No | 32 |
+| No exceptions to a refusal's activity; epoch timestamps are never shifted | 4,000 | Mostly not | 15 |
+| Copies in the planner; rival claims to a section | 4,000 | Yes | 20 |
+| An early request is as likely as a late one; batches | 6,000 | Yes | 11 |
+| A sender with a waiting request is not silent | 6,000 | Yes | 8 |
+| A late section is matched to the requests that wait for it | 4,000 | Yes | 10 |
+
+Wrong guesses:
+
+- **That a sender which has run in real time cannot be early.** Two requests that are equally late look like real time. That exclusion now
+  applies only if the request is on time for another sender.
+- **That time spent waiting shows a silence.** A candidate expired while its own requests waited behind the one being decided.
+- **That the module would shrink.** The candidate sets are short. Most lines decide when an unused section is a restart, a change or
+  a copy, and which tracks form a run. It grew from 2,160 to about 2,900 lines.
+
+Not tried: a source identifier that two gateways derive from the media, so that one encoder on both is one source. A gateway that
+misses a run's first segment could not derive it, and two starts of one test pattern would share it.
+
 ## The CMAF reader
 
 | Fault | Cause | Now |

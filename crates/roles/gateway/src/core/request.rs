@@ -344,13 +344,12 @@ impl Request {
     ) -> Assignment {
         let Some(run) = &self.run else {
             let context = context.to_fixed_url();
-            return (runs.fixed).assign_fragment(
-                self.id,
-                &self.file,
-                bytes,
-                arrived_at_us,
-                &context,
-            );
+            let first = (bytes, arrived_at_us);
+            let latest = match self.items.back() {
+                Some((Item::Fragment(bytes), arrived_at_us, _)) => (bytes, *arrived_at_us),
+                _ => first,
+            };
+            return (runs.fixed).assign_fragment(self.id, &self.file, [first, latest], &context);
         };
         let waited_us = context.running_us - arrived_at_running_us;
         match runs.named.assign_segment(run, &self.file, context.now_us) {

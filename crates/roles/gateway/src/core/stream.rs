@@ -298,8 +298,10 @@ impl Stream {
         let context = create_context(&self.settings, &self.clock, &self.forwarder, time);
         let (running_us, is_idle) = (time.running_us, self.is_idle(&context));
         let requests = self.requests.values();
-        self.forwarder.held_since_us =
-            (requests.filter_map(|request| request.find_held_arrival_us(&self.runs))).min();
+        self.forwarder.held_since_us = (requests
+            .filter_map(|request| request.find_held_arrival_us(&self.runs)))
+        .chain(self.runs.fixed.find_waiting_time_us())
+        .min();
         (self.forwarder.clock_step_us).clone_from(&self.clock.step_us);
         // A request about a source fixes its start, which needs the cluster clock.
         if is_synchronized {

@@ -1,23 +1,33 @@
 //! Connects an encoder's MPD to its run. An `availabilityStartTime` that is the start of the encoder
 //! identifies the run, and the MPD declares its languages and roles.
 
+use serde::{Deserialize, Serialize};
+
 use super::{
-    state::{Manifest, Run, Section, State},
-    timeline::JITTER_US,
+    clock::JITTER_US,
+    state::{Id, Sender, State},
 };
 use crate::declarations::{Declarations, parse_declarations, parse_start_time};
 
 const MAX_MANIFESTS: usize = livetier_timeline::MAX_TRACKS;
 
+/// An encoder's MPD.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    /// Empty if an older spool format did not store it.
+    file: String,
+    start_time: Option<String>,
+    opened_us: i64,
+    sent_us: i64,
+    #[serde(skip)]
+    declarations: Declarations,
+}
+
 impl Manifest {
     pub fn restore(start_time: &str) -> Self {
         Self {
-            file: String::new(),
             start_time: Some(start_time.into()),
-            opened_us: 0,
-            sent_us: 0,
-            is_observed: false,
-            declarations: Declarations::new(),
+            ..Self::default()
         }
     }
 }
@@ -31,12 +41,15 @@ impl State {
         let (start_time, now_us) = (parse_start_time(bytes), self.now_us);
         let is_same =
             |manifest: &Manifest| manifest.file == file && manifest.start_time == start_time;
-        for run in &mut self.runs {
+        for (&id, run) in &mut self.runs {
             if let Some(manifest) = run.manifests.iter_mut().find(|manifest| {
                 is_same(manifest) || (manifest.file.is_empty() && manifest.start_time == start_time)
             }) {
-                (manifest.sent_us, manifest.is_observed, run.is_stopped) = (now_us, true, false);
-                return run.add_declarations(declarations);
+                manifest.sent_us = now_us;
+                for sender in (self.senders.values_mut()).filter(|sender| sender.run == Some(id)) {
+                    sender.is_stopped = false;
+                }
+                return self.add_declarations(id, declarations);
             }
         }
         let previous = self.unclaimed_manifests.iter().position(is_same);
@@ -49,7 +62,6 @@ impl State {
             start_time,
             opened_us: previous.map_or(now_us, |manifest| manifest.opened_us),
             sent_us: now_us,
-            is_observed: true,
             declarations,
         });
         self.claim_manifest()
@@ -64,21 +76,27 @@ impl State {
         let has_rival = earlier
             .iter()
             .any(|other| other.file == manifest.file && other.sent_us > manifest.opened_us);
-        let is_starting = |section: &Section| {
-            self.now_us - section.opened_us < self.get_wait_us()
-                && self.find_sibling_run(section).is_none()
+        // The manifest can be that of a sender that has no run yet.
+        let is_starting = |sender: &Sender| {
+            let has_sibling = (self.runs.iter()).any(|(&id, run)| {
+                (run.opened_us - sender.opened_us).abs() <= JITTER_US
+                    && self.find_run_track(id, &sender.track).is_none()
+            });
+            sender.run.is_none()
+                && self.now_us - sender.sent_us < self.get_wait_us()
+                && !has_sibling
         };
         let since_us = match manifest.start_time {
             Some(_) => manifest.opened_us,
             None => manifest.sent_us - self.get_wait_us(),
         };
-        let mut candidates = self.runs.iter().enumerate().filter(|(_, run)| {
+        let mut candidates = self.runs.iter().filter(|&(&id, run)| {
             let mut own = run.manifests.iter().filter(|own| own.file == manifest.file);
-            run.get_sent_us() + JITTER_US >= since_us
+            self.get_run_sent_us(id) + JITTER_US >= since_us
                 && run.opened_us <= manifest.sent_us + self.get_wait_us()
                 && own.all(|own| {
                     // Every track has gone on without the run's MPD. One alone can be the next encoder's equal audio.
-                    (run.tracks.values())
+                    self.list_run_tracks(id)
                         .all(|track| track.sent_us - own.sent_us > self.get_expiry_us())
                 })
         });
@@ -86,14 +104,14 @@ impl State {
             manifest.clone(),
             [candidates.next_back(), candidates.next_back()],
         );
-        match candidates.map(|candidate| Some(candidate?.0)) {
-            [Some(index), _] if manifest.start_time.is_none() => {
-                self.runs[index].add_declarations(manifest.declarations)
+        match candidates.map(|candidate| Some(*candidate?.0)) {
+            [Some(id), _] if manifest.start_time.is_none() => {
+                self.add_declarations(id, manifest.declarations)
             }
-            [Some(index), None] if !has_rival && !self.sections.iter().any(is_starting) => {
-                let run = &mut self.runs[index];
+            [Some(id), None] if !has_rival && !self.senders.values().any(is_starting) => {
                 self.unclaimed_manifests.pop();
-                run.add_declarations(manifest.declarations.clone());
+                self.add_declarations(id, manifest.declarations.clone());
+                let run = self.runs.entry(id).or_default();
                 run.manifests.retain(|own| own.file != manifest.file);
                 run.manifests.truncate(MAX_MANIFESTS - 1);
                 run.manifests.push(manifest);
@@ -114,26 +132,34 @@ impl State {
             .collect()
     }
 
-    /// Whether an encoder that is not known as a run has announced itself after `time_us`.
+    /// Whether an encoder that is not known as a run has sent its MPD after `time_us`.
     pub fn has_new_manifest_after(&self, time_us: i64) -> bool {
         let mut manifests = self.unclaimed_manifests.iter();
-        manifests.any(|manifest| manifest.start_time.is_some() && manifest.opened_us > time_us)
+        manifests.any(|manifest| manifest.start_time.is_some() && manifest.sent_us > time_us)
     }
-}
 
-impl Run {
-    pub fn has_sent_manifest_after(&self, time_us: i64) -> bool {
-        self.manifests
+    /// Whether the run of `sender` has sent the MPD that identifies it after `time_us`.
+    pub fn has_manifest_after(&self, sender: &Sender, time_us: i64) -> bool {
+        let mut manifests = sender.run.iter().flat_map(|id| &self.runs[id].manifests);
+        manifests.any(|manifest| manifest.sent_us > time_us)
+    }
+
+    /// Whether an MPD has arrived after `time_us` that no other sender of the track of `sender` owns.
+    pub fn may_have_manifest_after(&self, sender: &Sender, time_us: i64) -> bool {
+        let runs = self
+            .runs
             .iter()
-            .any(|manifest| manifest.is_observed && manifest.sent_us > time_us)
+            .filter(|(id, _)| self.find_run_track(**id, &sender.track).is_none());
+        self.has_new_manifest_after(time_us)
+            || (runs.flat_map(|(_, run)| &run.manifests)).any(|manifest| manifest.sent_us > time_us)
     }
 
-    /// Returns whether that changes the declarations.
-    fn add_declarations(&mut self, declarations: Declarations) -> bool {
-        let previous = self.declarations.clone();
-        self.declarations
-            .retain(|name, _| self.tracks.contains_key(name));
-        self.declarations.extend(declarations);
-        self.declarations != previous
+    /// Returns whether that changes the declarations of the run `id`.
+    fn add_declarations(&mut self, id: Id, declarations: Declarations) -> bool {
+        let mut merged = self.runs[&id].declarations.clone();
+        merged.retain(|track, _| self.find_run_track(id, track).is_some());
+        merged.extend(declarations);
+        let own = &mut self.runs.entry(id).or_default().declarations;
+        std::mem::replace(own, merged) != *own
     }
 }

@@ -1,33 +1,40 @@
 //! Assigns the requests of encoders that send no run name to runs.
 //!
-//! An initialization section opens a run once media follows it. `assignment` decides which run has sent
-//! a request, by the `timeline` of each run's track, and `grouping` decides which tracks form a run.
-//! A request that several runs can have sent is refused. docs/encoders.md lists the sequences of requests
-//! that no rule can tell apart.
+//! Each track has its senders (`state`), which are known by a section, by media, or by both. `fit` compares
+//! a request with the `timeline` and the `clock` of each, and `evidence` collects its candidates.
+//! `assignment`, `sections` and `unseen` decide which one has sent it, and `outcomes` applies that.
+//! `grouping` decides which senders form a run. A request that several senders can have sent is refused.
+//! docs/encoders.md lists the sequences of requests that no rule can tell apart.
 
 mod assignment;
+mod clock;
+mod evidence;
 mod fit;
 mod grouping;
 mod manifests;
-mod refusals;
+mod outcomes;
+mod sections;
 mod state;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod unseen;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use livetier_cmaf::{Fragment, InitSection};
+use livetier_cmaf::{CmafError, Fragment, InitSection};
 use livetier_timeline::MAX_TRACKS;
 use serde::{Deserialize, Serialize};
 
 use self::{
-    assignment::{Decision, decide_run},
-    fit::{Query, read_fragment},
-    grouping::{Group, decide_group},
-    state::{Manifest, Position, Predecessors, Refusal, Run, Section, State, StoredSection, Track},
-    timeline::{FragmentId, JITTER_US, Relation, Timeline},
+    clock::{Arrival, Clock, JITTER_US},
+    evidence::Evidence,
+    fit::{Fit, Request, read_fragment},
+    manifests::Manifest,
+    outcomes::{Certainty, Decision, Outcome},
+    state::{Run, Sender, State},
+    timeline::{Position, Relation, Timeline},
 };
 use crate::{
     declarations::Declarations,
@@ -36,24 +43,29 @@ use crate::{
     start_estimates::{StartEstimates, Starts},
 };
 
-const MAX_RUNS: usize = 8;
-const MAX_TRACK_NAMES: usize = 2 * MAX_TRACKS;
-const MAX_PENDING_SECTIONS_PER_TRACK: usize = 4;
+const MAX_SENDERS_PER_TRACK: usize = 8;
+const MAX_SENDERS: usize = 8 * MAX_TRACKS;
 const MAX_SECTION_BYTES: usize = 16 << 20;
+/// The cluster clock gains more than this on the listening clock only if the gateway was paused.
+const MIN_PAUSE_US: i64 = 100_000;
 
 /// The runs of one stream that have no name.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct FixedUrlRuns {
+    #[serde(rename = "senders")]
     state: State,
     /// Where each track's latest section was uploaded.
     files: BTreeMap<String, SectionFile>,
     start_estimates: StartEstimates,
-    /// The requests that are open, or can still contest another.
     #[serde(skip)]
     requests: BTreeMap<u64, Request>,
+    /// The running time and the cluster clock at the latest call.
     #[serde(skip)]
-    running_us: Option<i64>,
+    clocks_us: Option<(i64, i64)>,
+    /// When the latest pause ended, and when the value was last stored, on the listening clock.
+    #[serde(skip)]
+    resumed_us: Option<i64>,
     #[serde(skip)]
     stored_us: i64,
     #[serde(skip)]
@@ -90,21 +102,6 @@ pub(crate) struct RestoredPosition {
     pub segment_number: Option<u64>,
 }
 
-#[derive(Default)]
-struct Request {
-    track: Option<String>,
-    /// On the listening clock.
-    arrived_us: i64,
-    /// The fragment to assign and its end, once a section has read it.
-    fragment: Option<Position>,
-    run: Option<String>,
-    /// The assigned fragment is not recorded yet.
-    is_starting: bool,
-    is_waiting: bool,
-    is_contested: bool,
-    is_closed: bool,
-}
-
 impl FixedUrlRuns {
     /// Continues the run `id` of an older spool format, with each track's section and position.
     /// `start_time` is that of the encoder's MPD.
@@ -115,33 +112,26 @@ impl FixedUrlRuns {
         tracks: Vec<(String, InitSection, Option<RestoredPosition>)>,
     ) -> Self {
         let mut runs = Self::default();
-        let mut run = Run {
-            id: id.into(),
+        let run = Run {
+            source: id.into(),
             began_at_us,
             manifests: Vec::from_iter(start_time.map(Manifest::restore)),
             ..Run::default()
         };
-        for (name, init, position) in tracks {
-            runs.files.insert(name.clone(), SectionFile::new("", &init));
-            let section = Section::new(&name, StoredSection(init), began_at_us, 0);
-            let Some(RestoredPosition {
-                end_us,
-                arrived_at_us,
-                segment_number,
-            }) = position
-            else {
-                runs.state.sections.push(section);
-                continue;
-            };
-            let track = Track {
-                segment_number,
-                timeline: Timeline::restore(end_us, arrived_at_us),
-                is_observed: false,
-                ..Track::new(&section, 0, 0)
-            };
-            run.tracks.insert(name, track);
+        let run_id = runs.state.allocate_id();
+        runs.state.runs.insert(run_id, run);
+        for (track, init, position) in tracks {
+            runs.files
+                .insert(track.clone(), SectionFile::new("", &init));
+            let id = runs.state.add_sender(&track, Some(init), began_at_us);
+            let sender = runs.state.get_sender_mut(id);
+            if let Some(position) = position {
+                let (at_us, end_us) = (position.arrived_at_us, position.end_us);
+                sender.run = Some(run_id);
+                sender.timeline = Timeline::restore(end_us, position.segment_number);
+                sender.clock = Some(Clock::new(Arrival { at_us, end_us }));
+            }
         }
-        runs.state.runs.push(run);
         runs
     }
 
@@ -158,86 +148,75 @@ impl FixedUrlRuns {
         context: &Context,
     ) -> Result<(), Failure> {
         self.advance_clock(context);
-        let (location, request) = (
-            SectionFile::new(file, &init),
-            self.requests.entry(id).or_default(),
-        );
+        let location = SectionFile::new(file, &init);
+        let request = self.requests.entry(id).or_default();
         let track = match &request.track {
             Some(track) => track.clone(),
             None => paths::name_track(&location, |name| self.files.get(name).cloned())?,
         };
         request.track = Some(track.clone());
         self.files.insert(track.clone(), location);
-        self.state
-            .sections
-            .retain(|section| section.request != Some(id));
-        self.state.sections.push(Section {
-            request: Some(id),
-            ..Section::new(
-                &track,
-                StoredSection(init),
-                context.now_us,
-                self.state.now_us,
-            )
+        // Shaka Packager uploads its section again, with the duration, when it exits.
+        let is_final = |section: &Sender| {
+            self.state.list_senders(&track).any(|(_, other)| {
+                other.run.is_some()
+                    && other.has_section_of(section)
+                    && other.get_init() != section.get_init()
+            })
+        };
+        let obsolete = (self.state.list_senders(&track)).filter(|(_, sender)| {
+            sender.request == Some(id) || (sender.is_unused() && is_final(sender))
         });
+        for id in Vec::from_iter(obsolete.map(|(id, _)| id)) {
+            self.state.senders.remove(&id);
+        }
+        let sender = self.state.add_sender(&track, Some(init), context.now_us);
+        self.state.get_sender_mut(sender).request = Some(id);
         self.remove_excess_state(&track);
         self.is_changed = true;
         Ok(())
     }
 
     /// Decides on a request's first fragment, and on the first after a section or a jump in its body.
-    /// Call it again while it returns [`Assignment::Wait`].
+    /// `latest` is the request's newest fragment. Call it again while it returns [`Assignment::Wait`].
     pub fn assign_fragment(
         &mut self,
         id: u64,
         file: &str,
-        bytes: &Bytes,
-        arrived_at_us: i64,
+        [(bytes, arrived_at_us), latest]: [(&Bytes, i64); 2],
         context: &Context,
     ) -> Assignment {
         self.advance_clock(context);
-        let now_us = self.state.now_us;
-        let request = self.requests.entry(id).or_default();
-        if !std::mem::replace(&mut request.is_waiting, true) {
-            (request.arrived_us, request.fragment, request.is_contested) = (now_us, None, false);
+        let mut request = self.requests.remove(&id).unwrap_or_default();
+        if !request.is_waiting {
+            (request.arrived_us, request.position) = (self.state.now_us, None);
+            (request.lead_us, request.burst_us) = (0, 0);
         }
-        let location = match &request.track {
-            Some(track)
-                if self
-                    .state
-                    .sections
-                    .iter()
-                    .any(|section| section.request == Some(id))
-                    || request.run.is_some() =>
-            {
-                Some((track.clone(), None))
+        request.arrived_at_us = arrived_at_us;
+        let has_section = (self.state.senders.values()).any(|sender| sender.request == Some(id));
+        if !has_section && request.sender.is_none() {
+            let (track, number) =
+                paths::find_segment_track(file, |name| self.files.get(name).cloned())
+                    .unwrap_or_else(|| paths::split_segment_number(file));
+            (request.track, request.segment_number) = (Some(track), number);
+        }
+        let assignment = match self.decide_sender(id, &mut request, bytes, latest, context) {
+            Ok((decision, is_contested)) => {
+                let outcome = (self.state).apply_decision(
+                    decision,
+                    &request,
+                    is_contested,
+                    context.process_id,
+                );
+                self.describe_outcome(outcome, &mut request, file)
             }
-            _ => paths::find_segment_track(file, |name| self.files.get(name).cloned()),
+            Err(error) => Assignment::Refuse(error.into()),
         };
-        let has_waited = now_us - request.arrived_us >= self.state.get_wait_us();
-        let assignment = match location {
-            Some((track, number)) => {
-                self.assign_to_track(id, (&track, number), bytes, arrived_at_us, context)
-            }
-            None if has_waited => {
-                let (track, segment_number) = paths::split_segment_number(file);
-                let candidates = Predecessors {
-                    unknown_distance_us: Some(0),
-                    ..Predecessors::default()
-                };
-                let arrived_us = request.arrived_us;
-                self.state.refusals.push(Refusal {
-                    track,
-                    position: None,
-                    segment_number,
-                    arrived_us,
-                    candidates,
-                });
-                Assignment::Refuse(self.describe_unknown_track(file))
-            }
-            None => Assignment::Wait,
-        };
-        self.requests.entry(id).or_default().is_waiting = matches!(assignment, Assignment::Wait);
+        request.is_waiting = matches!(assignment, Assignment::Wait);
+        if !request.is_waiting {
+            self.remove_excess_state(request.track.as_deref().unwrap_or_default());
+        }
+        self.requests.insert(id, request);
         assignment
     }
 
@@ -250,74 +229,62 @@ impl FixedUrlRuns {
         context: &Context,
     ) {
         self.advance_clock(context);
+        let state = &mut self.state;
         let Some(request) = self.requests.get_mut(&id) else {
             return;
         };
-        let mut runs = self
-            .state
-            .runs
-            .iter_mut()
-            .filter(|run| Some(&run.id) == request.run.as_ref());
-        let Some(track) = runs.find_map(|run| run.tracks.get_mut(request.track.as_ref()?)) else {
+        let Some(sender_id) = request.sender.filter(|id| state.senders.contains_key(id)) else {
             return;
         };
+        let position = Position::new(fragment, request.segment_number);
+        let sender = state.get_sender_mut(sender_id);
+        let is_first = std::mem::take(&mut request.is_starting);
         // A late repetition does not show that its encoder still runs.
-        if track.timeline.classify_fragment(fragment, 0) == Relation::Repeats {
+        if sender.timeline.classify_fragment(&position, 0) == Relation::Repeats {
             return;
         }
-        let starts_request = std::mem::take(&mut request.is_starting);
-        track
-            .timeline
-            .record_fragment(fragment, starts_request, arrived_at_us);
-        track.sequence_number = fragment.sequence_number;
-        // A fragment that has waited shows that its encoder ran when it arrived, and not since.
-        let waited_us = context.now_us - arrived_at_us;
-        track.sent_us = (self.state.now_us - waited_us)
-            .max(request.arrived_us)
-            .max(track.sent_us);
-        self.is_changed |= (starts_request && self.state.claim_manifest())
-            || self.state.now_us - self.stored_us >= self.state.target_duration_us;
+        let is_new = sender.timeline.is_empty();
+        sender.timeline.record_fragment(position, is_first);
+        let arrival = Arrival {
+            at_us: arrived_at_us,
+            end_us: position.end_us,
+        };
+        state.record_arrival(sender_id, request, arrival, Certainty::Certain);
+        self.is_changed |= (is_first && state.claim_manifest())
+            || is_new
+            || state.now_us - self.stored_us >= state.target_duration_us;
     }
 
     pub fn close_request(&mut self, id: u64) {
         if let Some(request) = self.requests.get_mut(&id) {
             (request.is_closed, request.is_waiting) = (true, false);
         }
-        for section in &mut self.state.sections {
-            section.request.take_if(|request| *request == id);
+        for sender in self.state.senders.values_mut() {
+            sender.request.take_if(|request| *request == id);
         }
     }
 
-    pub fn get_declarations(&self, id: &str) -> Option<&Declarations> {
-        Some(
-            &self
-                .state
-                .runs
-                .iter()
-                .find(|run| run.id == id)?
-                .declarations,
-        )
+    pub fn get_declarations(&self, source: &str) -> Option<&Declarations> {
+        let run = self.state.runs.values().find(|run| run.source == source)?;
+        Some(&run.declarations)
+    }
+
+    /// Returns the arrival of the oldest fragment that waits for its run.
+    pub fn find_waiting_time_us(&self) -> Option<i64> {
+        let waiting = self.requests.values().filter(|request| request.is_waiting);
+        waiting.map(|request| request.arrived_at_us).min()
     }
 
     /// Returns the highest stored reading of the cluster clock.
     pub fn find_latest_time_us(&self) -> Option<i64> {
-        let tracks = self.state.runs.iter().flat_map(|run| run.tracks.values());
-        let sections = self
-            .state
-            .sections
-            .iter()
-            .map(|section| section.arrived_at_us);
-        tracks
-            .map(|track| track.timeline.latest_at_us)
-            .chain(sections)
-            .max()
+        (self.state.senders.values().map(Sender::get_latest_at_us)).max()
     }
 
     /// Returns the starts of the runs, and of those that a section may still open.
     pub fn borrow_starts(&mut self) -> Starts<'_> {
-        let State { runs, sections, .. } = &mut self.state;
-        let arrivals_us = (sections.iter_mut()).map(|section| &mut section.arrived_at_us);
-        let starts_us = runs.iter_mut().map(|run| &mut run.began_at_us);
+        let State { runs, senders, .. } = &mut self.state;
+        let arrivals_us = (senders.values_mut()).map(|sender| &mut sender.opened_at_us);
+        let starts_us = runs.values_mut().map(|run| &mut run.began_at_us);
         Starts {
             times_us: starts_us.chain(arrivals_us).collect(),
             estimates: &mut self.start_estimates,
@@ -327,18 +294,13 @@ impl FixedUrlRuns {
 
     /// Adds `delta_us` to the readings of the cluster clock from `from_us` on.
     pub fn shift_times(&mut self, from_us: i64, delta_us: i64) {
-        let sections = self
-            .state
-            .sections
-            .iter_mut()
-            .map(|section| &mut section.arrived_at_us);
-        let runs = self.state.runs.iter_mut().flat_map(|run| {
-            let tracks = run.tracks.values_mut();
-            tracks
-                .flat_map(|track| track.timeline.list_times_mut())
-                .chain([&mut run.began_at_us])
+        let senders = self.state.senders.values_mut().flat_map(|sender| {
+            let times = sender.clock.iter_mut().flat_map(Clock::list_times_mut);
+            times.chain([&mut sender.opened_at_us])
         });
-        for at_us in sections.chain(runs).filter(|at_us| **at_us >= from_us) {
+        let runs = (self.state.runs.values_mut()).map(|run| &mut run.began_at_us);
+        let requests = (self.requests.values_mut()).map(|request| &mut request.arrived_at_us);
+        for at_us in (senders.chain(runs).chain(requests)).filter(|at_us| **at_us >= from_us) {
             *at_us += delta_us;
             self.is_changed = true;
         }
@@ -353,283 +315,187 @@ impl FixedUrlRuns {
     }
 
     fn advance_clock(&mut self, context: &Context) {
-        let previous_us = self.running_us.replace(context.running_us);
-        self.state.now_us += previous_us.map_or(1, |previous_us| context.running_us - previous_us);
-        self.state.target_duration_us = context.target_duration_us;
-        let waiting = self.requests.values().filter(|request| request.is_waiting);
-        let deadlines_us = waiting.map(|request| request.arrived_us + self.state.get_wait_us());
-        self.state.decided_us = deadlines_us.fold(self.state.now_us, i64::min);
-        self.state.expire_sections();
-        let oldest_us = self.state.now_us - self.state.get_wait_us();
-        self.requests.retain(|_, request| {
-            !request.is_closed || (request.fragment.is_some() && request.arrived_us >= oldest_us)
-        });
-        let oldest_us = self.state.now_us - self.state.get_expiry_us() - self.state.get_wait_us();
-        self.state
-            .refusals
-            .retain(|refusal| refusal.arrived_us >= oldest_us);
-    }
-
-    fn assign_to_track(
-        &mut self,
-        id: u64,
-        (track, segment_number): (&str, Option<u64>),
-        bytes: &Bytes,
-        arrived_at_us: i64,
-        context: &Context,
-    ) -> Assignment {
-        self.describe_request(id, track, bytes);
-        let request = &self.requests[&id];
-        let find_run = |request: &Request| {
-            self.state
-                .runs
-                .iter()
-                .position(|run| Some(&run.id) == request.run.as_ref())
-        };
-        let others = self.requests.iter().filter(|(other_id, other)| {
-            **other_id != id && other.track == request.track && !other.is_closed
-        });
-        let query = Query {
-            request: id,
-            track,
-            segment_number,
-            bytes,
-            arrived_at_us,
-            arrived_us: request.arrived_us,
-            is_contested: request.is_contested,
-            is_synchronized: context.is_synchronized,
-            predecessors: (self.state).find_predecessors(
-                track,
-                request.fragment,
-                segment_number,
-                request.arrived_us,
-            ),
-            previous_run: find_run(request),
-            busy_runs: others
-                .clone()
-                .filter_map(|(_, other)| find_run(other))
-                .collect(),
-        };
-        // The decision on the previous segment changes which runs this one fits.
-        let reorder_us = 2 * self.state.get_wait_us();
-        let is_predecessor = |other: &Request| {
-            let starts_us = other
-                .fragment
-                .zip(request.fragment)
-                .map(|(other, own)| own.0.start_us - other.0.start_us);
-            other.is_waiting
-                && other.arrived_us <= request.arrived_us + JITTER_US
-                && starts_us.is_some_and(|distance_us| (1..=reorder_us).contains(&distance_us))
-        };
-        if others.clone().any(|(_, other)| is_predecessor(other)) {
-            return Assignment::Wait;
-        }
-        let decision = decide_run(&self.state, &query);
-        let run_index = match self.apply_decision(decision, &query, context) {
-            Ok(Some(run_index)) => run_index,
-            Ok(None) => return Assignment::Wait,
-            Err(failure) => return Assignment::Refuse(failure),
-        };
-        let run = &mut self.state.runs[run_index];
-        let request = self.requests.entry(id).or_default();
-        (request.run, request.is_starting, run.is_stopped) = (Some(run.id.clone()), true, false);
-        let own = run
-            .tracks
-            .get_mut(track)
-            .expect("a decision names a run with the track");
-        (own.is_observed, own.segment_number) = (true, segment_number);
-        let assignment = Assignment::Run {
-            run: run.id.clone(),
-            track: track.into(),
-            init: own.init.0.clone(),
-            began_at_us: run.began_at_us,
-            shift_us: own.shift_us,
-        };
-        self.remove_excess_state(track);
-        assignment
-    }
-
-    /// Stores the time of the request's fragment, and marks the requests that have other samples for it.
-    fn describe_request(&mut self, id: u64, track: &str, bytes: &Bytes) {
-        let request = self.requests.entry(id).or_default();
-        request.track = Some(track.into());
-        if request.fragment.is_some() {
-            return;
-        }
-        let Some(fragment) = self
-            .state
-            .list_inits(track)
-            .find_map(|init| read_fragment(bytes, init).ok()?)
-        else {
-            return;
-        };
-        let (own, arrived_us) = (FragmentId::compute(&fragment), request.arrived_us);
-        request.fragment = Some((own, fragment.end_us));
-        let mut is_contested = false;
-        for other in self
-            .requests
-            .values_mut()
-            .filter(|other| other.track.as_deref() == Some(track))
-        {
-            if other.fragment.is_some_and(|(other, _)| {
-                other != own && 2 * (other.start_us - own.start_us).abs() < fragment.duration_us()
-            }) && (arrived_us - other.arrived_us).abs() <= self.state.get_wait_us()
-            {
-                (other.is_contested, is_contested) = (true, true);
-            }
-        }
-        self.requests.entry(id).or_default().is_contested = is_contested;
-    }
-
-    /// Returns the index of the request's run, or `None` while it waits.
-    fn apply_decision(
-        &mut self,
-        decision: Decision,
-        query: &Query,
-        context: &Context,
-    ) -> Result<Option<usize>, Failure> {
-        let (state, name) = (&mut self.state, query.track);
-        match decision {
-            Decision::Join(run) => Ok(Some(run)),
-            Decision::JoinByManifest(run) => {
-                state.record_identification(name, query.arrived_us);
-                Ok(Some(run))
-            }
-            Decision::ChangeSection { run, section } => {
-                let init = state.sections.remove(section).init;
-                let track = state.runs[run]
-                    .tracks
-                    .get_mut(name)
-                    .expect("the request fits this track");
-                if !track.init.0.is_equivalent(&init.0) {
-                    (track.init, track.init_start_us) = (init, Some(track.timeline.get_end_us()));
-                }
-                self.is_changed = true;
-                Ok(Some(run))
-            }
-            Decision::Claim(index) => {
-                let section = state.sections[index].clone();
-                let run = self.start_track(&section, query, context)?;
-                Ok(run.inspect(|_| drop(self.state.sections.remove(index))))
-            }
-            Decision::Jump(run) => {
-                // The runs that the encoder may have been are replaced by the new one.
-                for run in &mut state.runs {
-                    let senders = &query.predecessors.senders;
-                    run.is_stopped |= run
-                        .tracks
-                        .get(name)
-                        .is_some_and(|track| senders.contains(&track.opened_us));
-                }
-                state.refusals.retain(|refusal| refusal.track != name);
-                let run = &state.runs[run];
-                let section = Section::new(
-                    name,
-                    run.tracks[name].init.clone(),
-                    run.began_at_us,
-                    query.arrived_us,
-                );
-                self.start_track(&section, query, context)
-            }
-            Decision::Wait => Ok(None),
-            Decision::Refuse(candidates) => {
-                let is_missing = candidates.unknown_distance_us.is_some()
-                    && (candidates.senders.is_empty() || !query.is_contested);
-                state.record_refusal(query, self.requests[&query.request].fragment, candidates);
-                Err(if is_missing {
-                    describe_missing_section(name)
-                } else {
-                    describe_ambiguity(name)
-                })
-            }
-            Decision::Invalid(error) => Err(error.into()),
-        }
-    }
-
-    /// Adds the track of `section` to a run, and returns the run's index unless it has to wait.
-    fn start_track(
-        &mut self,
-        section: &Section,
-        query: &Query,
-        context: &Context,
-    ) -> Result<Option<usize>, Failure> {
-        let fragment = read_fragment(query.bytes, &section.init.0)?;
         let state = &mut self.state;
-        let (index, shift_us) =
-            match decide_group(state, query, section, &fragment.unwrap_or_default()) {
-                Group::Wait => return Ok(None),
-                Group::Existing { run, shift_us } => (run, shift_us),
-                Group::New => {
-                    state.run_count += 1;
-                    state.runs.push(Run {
-                        id: format!("{:016x}-{}", context.process_id, state.run_count),
-                        began_at_us: section.arrived_at_us,
-                        opened_us: section.opened_us,
-                        declarations: state.list_unclaimed_declarations(section.opened_us),
-                        ..Run::default()
-                    });
-                    (state.runs.len() - 1, 0)
+        state.target_duration_us = context.target_duration_us;
+        match self.clocks_us.replace((context.running_us, context.now_us)) {
+            Some((running_us, at_us)) => {
+                let elapsed_us = context.running_us - running_us;
+                state.now_us += elapsed_us;
+                if context.now_us - at_us - elapsed_us > MIN_PAUSE_US && !state.runs.is_empty() {
+                    self.resumed_us = Some(state.now_us);
                 }
-            };
-        let track = Track::new(section, query.arrived_us, shift_us);
-        state.runs[index]
-            .tracks
-            .insert(section.track.clone(), track);
-        self.is_changed = true;
-        Ok(Some(index))
-    }
-
-    fn describe_unknown_track(&self, file: &str) -> Failure {
-        let sections = self.state.sections.iter();
-        let unused_tracks = Vec::from_iter(sections.map(|section| &*section.track));
-        paths::describe_unknown_track(file, &unused_tracks)
-    }
-
-    /// Forgets the oldest sections, runs and track names beyond the limits.
-    fn remove_excess_state(&mut self, track: &str) {
-        let State { runs, sections, .. } = &mut self.state;
-        let is_own = |section: &Section| section.track == track && section.request.is_none();
-        if sections.iter().filter(|section| is_own(section)).count()
-            > MAX_PENDING_SECTIONS_PER_TRACK
-        {
-            sections.remove(sections.iter().position(is_own).unwrap_or(0));
-        }
-        loop {
-            let tracks = runs
-                .iter()
-                .flat_map(|run| &run.tracks)
-                .map(|(name, track)| (name, &track.init));
-            let inits = tracks.chain(
-                sections
-                    .iter()
-                    .map(|section| (&section.track, &section.init)),
-            );
-            self.files
-                .retain(|name, _| inits.clone().any(|(other, _)| other == name));
-            let is_full = self.files.len() > MAX_TRACK_NAMES
-                || inits.map(|(_, init)| init.0.bytes.len()).sum::<usize>() > MAX_SECTION_BYTES;
-            let oldest = runs
-                .iter()
-                .enumerate()
-                .min_by_key(|(_, run)| run.get_sent_us());
-            match oldest.map(|(index, _)| index) {
-                Some(index) if runs.len() > MAX_RUNS => drop(runs.remove(index)),
-                _ if is_full && !sections.is_empty() => drop(sections.remove(0)),
-                Some(index) if is_full => drop(runs.remove(index)),
-                _ => return,
+            }
+            None => {
+                // Nothing from before the downtime counts as simultaneous with what follows it.
+                state.now_us += JITTER_US + 1;
+                state.started_us = state.now_us;
+                for sender in state.senders.values_mut() {
+                    sender.stored_at_us = sender.get_latest_at_us();
+                }
             }
         }
+        let oldest_us = state.now_us - state.get_expiry_us();
+        self.requests.retain(|_, request| {
+            !request.is_closed || (request.position.is_some() && request.arrived_us >= oldest_us)
+        });
     }
-}
 
-fn describe_ambiguity(track: &str) -> Failure {
-    FailureReason::AmbiguousRun.with_message(format!(
-        "several encoder runs can have sent this segment of track {track:?}; add a run name to each encoder's URL, as in /v1/cmaf/STREAM/run=NAME/..."
-    ))
-}
+    /// Also returns whether another request has other samples for the same time.
+    fn decide_sender(
+        &self,
+        id: u64,
+        request: &mut Request,
+        bytes: &Bytes,
+        (latest_bytes, latest_at_us): (&Bytes, i64),
+        context: &Context,
+    ) -> Result<(Decision, bool), CmafError> {
+        let (state, track) = (&self.state, request.track.clone().unwrap_or_default());
+        let senders = state.list_senders(&track);
+        let own_section = (senders.clone()).find(|(_, sender)| sender.request == Some(id));
+        let readers = own_section.into_iter().chain(senders.clone().rev());
+        let results = readers.filter_map(|(_, sender)| {
+            let init = sender.get_init()?;
+            Some(read_fragment(bytes, init).map(|fragment| (fragment.unwrap_or_default(), init)))
+        });
+        let Some((fragment, init)) = results.reduce(Result::or).transpose()? else {
+            return Ok((state.decide_unreadable_request(request), false));
+        };
+        let position = *(request.position)
+            .get_or_insert_with(|| Position::new(&fragment, request.segment_number));
+        if let Ok(Some(latest)) = read_fragment(latest_bytes, init)
+            && (1..=2 * state.get_expiry_us()).contains(&(latest.end_us - fragment.end_us))
+        {
+            request.record_arrival(Arrival {
+                at_us: latest_at_us,
+                end_us: position.end_us + (latest.end_us - fragment.end_us),
+            });
+        }
 
-fn describe_missing_section(track: &str) -> Failure {
-    FailureReason::MissingInit.with_message(format!(
-        "this encoder run has sent no initialization section for track {track:?}; restart the encoder so that it sends one"
-    ))
+        let (unused, used): (Vec<_>, Vec<_>) = senders.partition(|(_, sender)| sender.is_unused());
+        let fits = (used.into_iter())
+            .filter(|(_, sender)| sender.opened_us <= request.arrived_us + JITTER_US)
+            .filter_map(|sender| Fit::new(state, sender, request, bytes, context.is_synchronized));
+        let fits = Vec::from_iter(fits);
+        let continued = fits.iter().filter(|fit| {
+            fit.is_possible() && fit.sender.run.is_some() && !position.has_epoch_time()
+        });
+        let ages_us =
+            continued.map(|fit| fit.position.start_us - fit.sender.timeline.first.start_us);
+        request.known_age_us = ages_us.min().unwrap_or(0).max(0);
+        let sections = unused.into_iter().filter(|(_, sender)| {
+            (sender.get_init()).is_some_and(|init| read_fragment(bytes, init).is_ok())
+        });
+        let others = (self.requests.values())
+            .filter(|other| other.track == request.track && other.position.is_some());
+        let evidence = Evidence {
+            state,
+            request,
+            fragment: &fragment,
+            others: others.collect(),
+            fits,
+            sections: sections.collect(),
+            own_section,
+            is_resuming: self.resumed_us >= Some(request.arrived_us - JITTER_US)
+                || (!context.is_synchronized
+                    && !state.runs.is_empty()
+                    && request.arrived_us - state.started_us <= state.get_wait_us()),
+        };
+        let (decision, candidates) = evidence.decide_sender();
+        let is_contested = evidence.list_contestants().next().is_some();
+        let is_repetition = evidence.find_repeated().is_some();
+        let punctual = (evidence.fits.iter()).filter(|fit| fit.is_possible() && fit.is_punctual());
+        let retried = (evidence.fits.iter())
+            .filter(|fit| fit.relation == Relation::Repeats && fit.sender.section.is_none());
+        let retry_delay_us = retried.map(|fit| fit.delay_us).fold(0, i64::max);
+        let waiting = evidence.others.iter().filter(|other| other.is_waiting);
+        (request.punctual_senders, request.busy_senders) = (
+            punctual.map(|fit| fit.id).collect(),
+            waiting
+                .flat_map(|other| other.punctual_senders.clone())
+                .collect(),
+        );
+        request.is_repetition =
+            is_repetition && candidates.iter().all(|id| state.senders[id].is_unused());
+        request.fits_media = candidates.iter().any(|id| !state.senders[id].is_unused());
+        let successors = self.requests.values().filter(|other| {
+            other.is_waiting
+                && other.arrived_us + JITTER_US >= request.arrived_us
+                && other.track == request.track
+                && other.candidates == candidates
+                && other.get_position().start_us > position.start_us
+        });
+        request.is_paced |= successors
+            .clone()
+            .any(|other| other.follows_in_real_time(request));
+        let leads_us =
+            successors.map(|other| request.get_arrival().measure_delay_us(other.get_arrival()));
+        request.backlog_us = leads_us.fold(retry_delay_us, i64::max);
+        request.candidates = candidates;
+        Ok((decision, is_contested))
+    }
+
+    fn describe_outcome(
+        &mut self,
+        outcome: Outcome,
+        request: &mut Request,
+        file: &str,
+    ) -> Assignment {
+        let track = request.track.clone().unwrap_or_default();
+        self.is_changed |= matches!(outcome, Outcome::Ambiguous | Outcome::MissingSection);
+        match outcome {
+            Outcome::Accepted(id) => {
+                (request.sender, request.is_starting) = (Some(id), true);
+                let sender = self.state.get_sender_mut(id);
+                (sender.is_observed, sender.refused_since_us) = (true, None);
+                self.is_changed |= sender.section_start_us == Some(sender.timeline.last.end_us);
+                let (run, init) = (sender.run.zip(sender.get_init().cloned()))
+                    .expect("only a sender with a section and a run accepts a request");
+                let (shift_us, run) = (sender.shift_us, &self.state.runs[&run]);
+                Assignment::Run {
+                    run: run.source.clone(),
+                    track,
+                    init,
+                    began_at_us: run.began_at_us,
+                    shift_us,
+                }
+            }
+            Outcome::Wait => Assignment::Wait,
+            Outcome::Ambiguous => Assignment::Refuse(FailureReason::AmbiguousRun.with_message(format!(
+                "several encoder runs can have sent this segment of track {track:?}; add a run name to each encoder's URL, as in /v1/cmaf/STREAM/run=NAME/..."
+            ))),
+            Outcome::MissingSection if request.position.is_none() => {
+                let unused = self.state.senders.values().filter(|sender| sender.is_unused());
+                let tracks = Vec::from_iter(unused.map(|sender| &*sender.track));
+                Assignment::Refuse(paths::describe_unknown_track(file, &tracks))
+            }
+            Outcome::MissingSection => Assignment::Refuse(FailureReason::MissingInit.with_message(format!(
+                "this encoder run has sent no initialization section for track {track:?}; restart the encoder so that it sends one"
+            ))),
+        }
+    }
+
+    /// Forgets the senders beyond the limits: first those without a run, and then the longest silent.
+    fn remove_excess_state(&mut self, track: &str) {
+        let state = &mut self.state;
+        loop {
+            let inits = state.senders.values().filter_map(Sender::get_init);
+            let is_full = state.senders.len() > MAX_SENDERS
+                || inits.map(|init| init.bytes.len()).sum::<usize>() > MAX_SECTION_BYTES;
+            if !is_full && state.list_senders(track).count() <= MAX_SENDERS_PER_TRACK {
+                break;
+            }
+            let senders =
+                (state.senders.iter()).filter(|(_, sender)| is_full || sender.track == track);
+            let oldest = senders.min_by_key(|(_, sender)| {
+                let is_running = state.now_us - sender.sent_us <= state.get_expiry_us();
+                (is_running && sender.run.is_some(), sender.sent_us)
+            });
+            let Some((&id, _)) = oldest else { break };
+            state.senders.remove(&id);
+        }
+        let senders = state.senders.values();
+        (state.runs).retain(|id, _| senders.clone().any(|sender| sender.run == Some(*id)));
+        self.files
+            .retain(|track, _| senders.clone().any(|sender| sender.track == *track));
+    }
 }

@@ -8,39 +8,41 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// Timestamps that were converted between timescales differ by up to this much.
 const ROUNDING_US: i64 = 2_000;
-/// The usual variation of a request's delay.
-pub(super) const JITTER_US: i64 = 300_000;
-const MIN_LONG_REQUEST_US: i64 = 12_000_000;
-const MAX_BURST_US: i64 = 4_000_000;
 /// Decode times after the year 2000 count from the Unix epoch.
 pub(super) const MIN_EPOCH_TIME_US: i64 = 946_684_800_000_000;
+const MIN_SEGMENT_US: i64 = 500_000;
 const MAX_RANGES: usize = 16;
-const MAX_STORED_HASHES: usize = 8;
+const MAX_STORED_REQUESTS: usize = 8;
 const MAX_HASHES: usize = 4096;
 
-/// Decode times are the encoder's own. Fields that end in `_at_us` are on the cluster clock.
+/// All times are the encoder's own decode times.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Timeline {
     /// The received media, in order.
     ranges: Vec<Range<i64>>,
-    first: FragmentId,
+    /// The fragments with the lowest and the highest decode time.
+    pub first: Position,
+    pub last: Position,
     /// The first fragments of the latest requests, with which a repeated request starts.
-    request_starts: VecDeque<FragmentId>,
+    pub requests: VecDeque<Position>,
+    /// The start and the hash of the latest fragments.
     #[serde(skip)]
-    fragments: VecDeque<FragmentId>,
-    /// The arrival with the least delay, and the end of its media. They give the encoder's clock.
-    clock_at_us: i64,
-    clock_us: i64,
-    pub latest_at_us: i64,
-    /// The media has been arriving faster than real time, and may do so until then.
-    burst_end_at_us: i64,
+    hashes: VecDeque<(i64, u64)>,
+    /// Whether the `mfhd` number has risen by one from each request to the next. `None` before the second.
+    pub is_numbered: Option<bool>,
 }
 
+/// What identifies a fragment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct FragmentId {
+pub(super) struct Position {
     pub start_us: i64,
-    hash: u64,
+    pub end_us: i64,
+    pub hash: u64,
+    /// The number in the `mfhd` box.
+    pub sequence_number: i64,
+    /// The number in the request's path.
+    pub segment_number: Option<u64>,
 }
 
 /// The position of a fragment in a [`Timeline`].
@@ -58,84 +60,136 @@ pub(super) enum Relation {
     Conflicts,
 }
 
-impl FragmentId {
-    pub fn compute(fragment: &Fragment) -> Self {
+/// How the numbers of a fragment agree with those of a [`Timeline`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Numbering {
+    Consistent,
+    /// They are in order, but too far from those that the fragment's time predicts.
+    Irregular,
+    /// The fragment is later than one with the same or a higher `mfhd` number, or the reverse.
+    Contradictory,
+}
+
+impl Position {
+    pub fn new(fragment: &Fragment, segment_number: Option<u64>) -> Self {
         let mut hasher = Xxh3::new();
         (fragment.samples.iter()).for_each(|sample| hasher.update(&sample.data));
         Self {
             start_us: fragment.start_us,
+            end_us: fragment.end_us,
             hash: hasher.digest(),
+            sequence_number: fragment.sequence_number.into(),
+            segment_number,
         }
+    }
+
+    pub fn get_duration_us(&self) -> i64 {
+        self.end_us - self.start_us
+    }
+
+    pub fn has_epoch_time(&self) -> bool {
+        self.end_us >= MIN_EPOCH_TIME_US
+    }
+
+    /// Whether both have other samples for one time, so that two encoders have sent them.
+    pub fn contests(&self, other: &Self) -> bool {
+        let duration_us = self.get_duration_us().min(other.get_duration_us());
+        (self.start_us, self.hash) != (other.start_us, other.hash)
+            && 2 * (self.start_us - other.start_us).abs() < duration_us
     }
 }
 
 impl Timeline {
-    /// Returns a timeline of which only the end and its arrival are known.
-    pub fn restore(end_us: i64, arrived_at_us: i64) -> Self {
+    /// Returns a timeline of which only the end and the latest segment number are known.
+    pub fn restore(end_us: i64, segment_number: Option<u64>) -> Self {
+        let last = Position {
+            start_us: end_us - 1,
+            end_us,
+            segment_number,
+            ..Position::default()
+        };
         Self {
             ranges: Vec::from_iter(Some(0..end_us)),
-            clock_us: end_us,
-            clock_at_us: arrived_at_us,
-            latest_at_us: arrived_at_us,
+            last,
+            is_numbered: Some(false),
             ..Self::default()
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
     /// Requests overtake each other by at most `reorder_us` of media.
-    pub fn classify_fragment(&self, fragment: &Fragment, reorder_us: i64) -> Relation {
-        let (start_us, distance_us) = (fragment.start_us, fragment.start_us - self.get_end_us());
+    pub fn classify_fragment(&self, position: &Position, reorder_us: i64) -> Relation {
+        let (start_us, distance_us) = (position.start_us, position.start_us - self.last.end_us);
         let is_received = |range: &Range<i64>| {
             (range.start - ROUNDING_US..range.end - ROUNDING_US).contains(&start_us)
         };
-        if distance_us.abs() <= ROUNDING_US {
-            Relation::Continues
-        } else if distance_us > 0 {
+        if self.is_empty() || distance_us > ROUNDING_US {
             Relation::Skips
-        } else if self.ranges.iter().any(is_received) {
-            let mut known = self
-                .list_fragments()
-                .filter(|id| id.start_us == start_us)
-                .peekable();
-            let id = known.peek().map(|_| FragmentId::compute(fragment));
-            if known.any(|known| Some(known) == id) {
-                Relation::Repeats
-            } else {
-                Relation::Conflicts
-            }
-        } else if start_us >= self.get_start_us() - reorder_us {
-            Relation::Fills
-        } else {
+        } else if distance_us >= -ROUNDING_US {
+            Relation::Continues
+        } else if self.has_fragment(position) {
+            Relation::Repeats
+        } else if self.ranges.iter().any(is_received) || start_us < self.first.start_us - reorder_us
+        {
             Relation::Conflicts
+        } else {
+            Relation::Fills
         }
     }
 
-    pub fn record_fragment(
-        &mut self,
-        fragment: &Fragment,
-        starts_request: bool,
-        arrived_at_us: i64,
-    ) {
-        let id = FragmentId::compute(fragment);
-        // A segment that is uploaded whole is no burst, so the clock is that of the requests' starts.
-        let request_start_us = self.request_starts.back().map_or(0, |id| id.start_us);
-        if starts_request || id.start_us - request_start_us > MIN_LONG_REQUEST_US {
-            let gain_us = self.advance_clock(fragment.end_us, arrived_at_us);
-            if gain_us > 0 {
-                self.extend_burst(2 * gain_us, arrived_at_us);
+    /// `position` must lie outside the received media.
+    pub fn compare_numbers(&self, position: &Position) -> Numbering {
+        let (last, number) = (&self.last, position.sequence_number);
+        let (gap_us, step) = (
+            position.start_us - last.end_us,
+            number - last.sequence_number,
+        );
+        let is_adjacent = gap_us.abs() <= ROUNDING_US;
+        if let Some(duration_us) = self.get_fragment_duration_us() {
+            let is_ordered = |known: &Position| {
+                number.cmp(&known.sequence_number) == position.start_us.cmp(&known.start_us)
+            };
+            // A run with epoch timestamps that began a segment later has counted fewer fragments.
+            let error_us = gap_us - (step - 1) * duration_us;
+            let count = last.sequence_number - self.first.sequence_number + 1;
+            let max_error_us = MIN_SEGMENT_US + gap_us.abs() / count.max(4);
+            if !(self.requests.iter().chain([&self.first, last])).all(is_ordered) {
+                return Numbering::Contradictory;
+            } else if (is_adjacent && step != 1)
+                || (position.has_epoch_time() && error_us.abs() > max_error_us)
+            {
+                return Numbering::Irregular;
             }
         }
-        if self.is_empty() || id.start_us < self.first.start_us {
-            self.first = id;
+        match is_adjacent || self.predicts_segment_number(position) {
+            true => Numbering::Consistent,
+            false => Numbering::Irregular,
         }
-        self.latest_at_us = self.latest_at_us.max(arrived_at_us);
-        if starts_request && !self.request_starts.contains(&id) {
-            push_bounded(&mut self.request_starts, id, MAX_STORED_HASHES);
-        }
-        if self.fragments.back() != Some(&id) {
-            push_bounded(&mut self.fragments, id, MAX_HASHES);
-        }
+    }
 
-        self.ranges.push(fragment.start_us..fragment.end_us);
+    pub fn record_fragment(&mut self, position: Position, starts_request: bool) {
+        if starts_request && (position.start_us - self.last.end_us).abs() <= ROUNDING_US {
+            let is_next = position.sequence_number == self.last.sequence_number + 1;
+            if !self.is_empty() {
+                self.is_numbered = Some(is_next && self.is_numbered != Some(false));
+            }
+        }
+        if self.is_empty() || position.start_us < self.first.start_us {
+            self.first = position;
+        }
+        if position.end_us > self.last.end_us {
+            self.last = position;
+        }
+        if starts_request {
+            push_bounded(&mut self.requests, position, MAX_STORED_REQUESTS);
+        }
+        let hash = (position.start_us, position.hash);
+        push_bounded(&mut self.hashes, hash, MAX_HASHES);
+
+        self.ranges.push(position.start_us..position.end_us);
         self.ranges.sort_by_key(|range| range.start);
         self.ranges.dedup_by(|next, range| {
             let is_adjacent = next.start <= range.end + ROUNDING_US;
@@ -147,75 +201,40 @@ impl Timeline {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.ranges.is_empty()
+    /// Whether both have had the same samples at a decode time after `time_us`.
+    pub fn shares_samples_after(&self, other: &Self, time_us: i64) -> bool {
+        (self.requests.iter()).any(|own| own.start_us > time_us && other.has_fragment(own))
     }
 
-    pub fn get_start_us(&self) -> i64 {
-        self.first.start_us
+    fn has_fragment(&self, position: &Position) -> bool {
+        let stored = self.requests.iter().chain([&self.first]);
+        let mut hashes =
+            (stored.map(|known| (known.start_us, known.hash))).chain(self.hashes.iter().copied());
+        hashes.any(|hash| hash == (position.start_us, position.hash))
     }
 
-    pub fn get_end_us(&self) -> i64 {
-        self.ranges.last().map_or(0, |range| range.end)
+    /// Returns the mean duration of a fragment, if the `mfhd` numbers count them.
+    fn get_fragment_duration_us(&self) -> Option<i64> {
+        let count = self.last.sequence_number - self.first.sequence_number + 1;
+        (self.is_numbered != Some(false) && self.first.sequence_number > 0 && count > 0)
+            .then(|| ((self.last.end_us - self.first.start_us) / count).max(1))
     }
 
-    /// Returns the end of the media that an undelayed request could carry at `at_us`.
-    pub fn estimate_time_us(&self, at_us: i64) -> i64 {
-        self.clock_us + (at_us - self.clock_at_us)
-    }
-
-    /// Whether a live encoder cannot have produced `fragment` by `arrived_at_us`.
-    pub fn is_early(&self, fragment: &Fragment, arrived_at_us: i64) -> bool {
-        // One request does not show whether the encoder is faster than real time.
-        let is_second = self.request_starts.len() == 1
-            && (fragment.start_us - self.get_end_us()).abs() <= ROUNDING_US;
-        let may_be_burst = (is_second && arrived_at_us + JITTER_US >= self.latest_at_us)
-            || arrived_at_us + JITTER_US <= self.burst_end_at_us;
-        fragment.end_us > self.estimate_time_us(arrived_at_us) + JITTER_US && !may_be_burst
-    }
-
-    pub fn has_epoch_times(&self) -> bool {
-        self.get_end_us() >= MIN_EPOCH_TIME_US
-    }
-
-    /// Whether both count from the Unix epoch, or have the same samples after their starts.
-    pub fn is_interchangeable(&self, other: &Self) -> bool {
-        let start_us = self.get_start_us().max(other.get_start_us());
-        let mut later = self
-            .request_starts
-            .iter()
-            .filter(|id| id.start_us > start_us);
-        (self.has_epoch_times() && other.has_epoch_times())
-            || later.any(|id| other.request_starts.contains(id))
-    }
-
-    /// Yields the readings of the cluster clock.
-    pub fn list_times_mut(&mut self) -> impl Iterator<Item = &mut i64> {
-        [
-            &mut self.clock_at_us,
-            &mut self.latest_at_us,
-            &mut self.burst_end_at_us,
-        ]
-        .into_iter()
-    }
-
-    /// Records that media up to `end_us` has arrived, or may have. Returns by how much it was early.
-    pub fn advance_clock(&mut self, end_us: i64, arrived_at_us: i64) -> i64 {
-        let gain_us = end_us - self.estimate_time_us(arrived_at_us);
-        if self.is_empty() || gain_us > 0 {
-            (self.clock_at_us, self.clock_us) = (arrived_at_us, end_us);
-        }
-        if self.is_empty() { 0 } else { gain_us.max(0) }
-    }
-
-    pub fn extend_burst(&mut self, duration_us: i64, arrived_at_us: i64) {
-        let end_at_us = self.burst_end_at_us.max(arrived_at_us) + duration_us;
-        self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
-    }
-
-    fn list_fragments(&self) -> impl Iterator<Item = FragmentId> {
-        let stored = self.request_starts.iter().chain([&self.first]);
-        stored.chain(&self.fragments).copied()
+    /// Whether the number in the path has advanced about as the decode time has. Timestamps in another
+    /// timescale can fit by chance, and their numbers then do not.
+    fn predicts_segment_number(&self, position: &Position) -> bool {
+        let measure_rate = |earlier: &Position, later: &Position| {
+            let step = i128::from(later.segment_number?) - i128::from(earlier.segment_number?);
+            Some(step as f64 / (later.start_us - earlier.start_us) as f64)
+        };
+        let oldest = self.requests.iter().min_by_key(|known| known.start_us);
+        let newest = self.requests.iter().max_by_key(|known| known.start_us);
+        oldest.zip(newest).is_none_or(|(oldest, newest)| {
+            match (measure_rate(oldest, newest), measure_rate(newest, position)) {
+                (Some(known), Some(rate)) if known > 0.0 => (0.6..1.5).contains(&(rate / known)),
+                (_, rate) => rate.is_none_or(|rate| rate >= 0.0),
+            }
+        })
     }
 }
 

@@ -61,6 +61,8 @@ pub struct RecordedPart {
     /// When it was committed, and when a tick first found it removed.
     pub time_us: i64,
     pub removed_at_us: Option<i64>,
+    /// The name of the gateway that has appended it.
+    pub gateway: String,
     pub source: String,
     pub track: String,
     pub start_us: i64,

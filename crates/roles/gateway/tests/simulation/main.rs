@@ -17,7 +17,7 @@ mod world;
 
 use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};
 
-use properties::{Coverage, Scope, Violation, check_history};
+use properties::{Coverage, Scope, Violation, check_history, prove_first_confusion};
 use rayon::prelude::*;
 use scenario::Scenario;
 
@@ -52,12 +52,26 @@ fn seeds_that_have_failed_with_run_names_pass() {
 }
 
 #[test]
-fn runs_without_a_name_lose_no_confirmed_sample() {
-    run_seeds(false, Scope::Retrieval);
+fn runs_at_a_fixed_url_keep_the_safety_properties() {
+    run_seeds(false, Scope::Safety);
+}
+
+/// Each of these has given media another run's section or source, or has published a late copy of a run.
+#[test]
+fn overlapping_faults_at_a_fixed_url_confuse_no_runs() {
+    let seeds = [
+        95, 340, 494, 679, 760, 1369, 1500, 1801, 1802, 2222, 2306, 2336, 2402, 2413, 2706, 2794,
+        2940, 3482, 3625, 3974, 100_046, 100_120, 100_484, 101_079, 102_089, 102_090, 102_534,
+        102_688, 103_868, 200_856, 201_104, 202_089, 204_303, 204_631, 205_975,
+    ];
+    seeds.into_par_iter().for_each(|seed| {
+        let violation = run_seed(seed, false, Scope::Safety, false).err();
+        assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
+    });
 }
 
 #[test]
-#[ignore = "fails for some seeds: see the known issues in README.md"]
+#[ignore = "properties 4 to 6 fail for some seeds: see the known issues in README.md"]
 fn runs_at_a_fixed_url_keep_all_properties() {
     run_seeds(false, Scope::All);
 }
@@ -103,7 +117,7 @@ fn run_seeds(has_run_names: bool, scope: Scope) {
         );
     }
     let is_covered = match scope {
-        Scope::Retrieval => coverage.confirmed_samples > 0,
+        Scope::Safety => coverage.confirmed_samples > 0 && coverage.published_samples > 0,
         Scope::All => {
             coverage.required_samples > 0 && coverage.switches > 0 && coverage.resumptions > 0
         }
@@ -118,15 +132,36 @@ fn run_seed(
     is_traced: bool,
 ) -> Result<Coverage, Violation> {
     let run = || {
-        let scenario = Scenario::generate(seed, has_run_names);
-        if is_traced {
-            println!("{}", scenario.describe());
+        let mut scenario = Scenario::generate(seed, has_run_names);
+        let mut dropped_count = 0;
+        loop {
+            if is_traced {
+                println!("{}", scenario.describe());
+            }
+            let history = world::run_scenario(&scenario, seed, is_traced);
+            let violation = match check_history(&scenario, &history, scope) {
+                Ok(coverage) => {
+                    let ambiguous_seeds = coverage.ambiguous_seeds + dropped_count.min(1);
+                    return Ok(Coverage {
+                        ambiguous_seeds,
+                        ..coverage
+                    });
+                }
+                Err(violation) if has_run_names => return Err(violation),
+                Err(violation) => violation,
+            };
+            // Only the request that no gateway can assign is exempt: the seed must pass without it.
+            match prove_first_confusion(&scenario, &history) {
+                Ok(Some(proof)) => scenario.drop_upload(proof.upload, proof.sequence),
+                Ok(None) => return Err(violation),
+                Err(message) => {
+                    let kind = "2: taken for another run";
+                    let message = format!("{message}; {violation:?}");
+                    return Err(Violation { kind, message });
+                }
+            }
+            dropped_count += 1;
         }
-        check_history(
-            &scenario,
-            &world::run_scenario(&scenario, seed, is_traced),
-            scope,
-        )
     };
     catch_unwind(run).unwrap_or_else(|payload| {
         Err(Violation {

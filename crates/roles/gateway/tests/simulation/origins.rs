@@ -170,6 +170,7 @@ impl Origins {
                         self.read_part((&request.source, &append.track), recording, part);
                     history.appends.push(RecordedPart {
                         time_us: now_us,
+                        gateway: request.gateway.clone(),
                         ..recorded
                     });
                 }
@@ -243,6 +244,7 @@ impl Origins {
         RecordedPart {
             time_us: 0,
             removed_at_us: None,
+            gateway: String::new(),
             source: source.into(),
             track: track.into(),
             start_us: part.start_us,

@@ -158,19 +158,20 @@ impl Scenario {
         .unwrap()
     }
 
+    /// Loses the upload with `index`, and changes nothing that precedes it.
+    pub fn drop_upload(&mut self, index: usize, reason: &str) {
+        let upload = &mut self.uploads[index];
+        let description = format!("{} of run {} is {reason}", upload.path, upload.run);
+        let times_us = upload.get_start_time_us()..upload.get_start_time_us();
+        self.upload_faults.push((times_us, description));
+        upload.hold_chunks(&(0..2 * self.end_us + 60 * SECOND_US));
+    }
+
     pub fn count_faults(&self) -> usize {
         self.faults.len()
             + self.upload_faults.len()
             + self.runs.len()
             + usize::from(self.has_random_planner)
-    }
-
-    /// Two gateways make two sources of one run without a name. Only the real planner knows them for
-    /// copies. To the log they equal two encoders with one test pattern, which may follow each other.
-    pub fn has_unrelated_copies(&self) -> bool {
-        self.topology == Topology::OneEncoderOnTwoGateways
-            && !self.has_run_names
-            && self.has_random_planner
     }
 
     pub fn get_track(&self, id: SampleId) -> &Track {

@@ -38,20 +38,22 @@ pub(super) fn find_overlap<'a>(first: &'a Source, second: &'a Source) -> Option<
         return Some(Overlap::Epoch);
     }
     let (name, recording) = first.find_leading_track()?;
-    let other = second.tracks.get(name)?;
-    let other_end_us = other.parts.back()?.end_us;
-    let count = recording.find_index_after(other_end_us);
-    let mut parts = recording
-        .parts
-        .range(..count)
-        .rev()
-        .take(MAX_COMPARED_PARTS);
-    // The newest common sample decides, since two runs can begin with the same slate.
-    let (part, copy) = parts.find_map(|part| {
+    let (part, copy) = find_common_sample(recording, second.tracks.get(name)?)?;
+    (part.last_sample == copy.last_sample).then_some(Overlap::Sample(part, copy))
+}
+
+/// Returns the newest parts of both recordings that end at the same decode time. Earlier ones prove
+/// nothing, since two runs can begin with the same slate.
+pub(super) fn find_common_sample<'a>(
+    recording: &'a Recording,
+    other: &'a Recording,
+) -> Option<(&'a SourcePart, &'a SourcePart)> {
+    let count = recording.find_index_after(other.parts.back()?.end_us);
+    let parts = recording.parts.range(..count).rev();
+    parts.take(MAX_COMPARED_PARTS).find_map(|part| {
         let copy = other.get_predecessor(other.find_index_after(part.last_sample.time_us))?;
         (copy.last_sample.time_us == part.last_sample.time_us).then_some((part, copy))
-    })?;
-    (part.last_sample == copy.last_sample).then_some(Overlap::Sample(part, copy))
+    })
 }
 
 /// Returns the publication with which `source` continues the segments that its run has published

@@ -29,6 +29,8 @@ pub struct Encoder {
     /// This much media is sent at once at the start.
     pub burst_ms: i64,
     pub has_manifest: bool,
+    /// Gives the `mfhd` number from the indices of the segment and of the fragment in it.
+    pub compute_sequence_number: fn(i64, i64) -> i64,
     /// Each track is one request with its section.
     pub has_long_requests: bool,
 }
@@ -79,6 +81,7 @@ impl Encoder {
             first_time_ms: 0,
             burst_ms: 0,
             has_manifest: false,
+            compute_sequence_number: |_, _| 0,
             has_long_requests: false,
         }
     }
@@ -187,7 +190,16 @@ impl Encoder {
             );
             let data = format!("content {} at {time_ms}", self.content);
             let bytes = [
-                build_box(b"moof", &[&traf]),
+                build_box(
+                    b"moof",
+                    &[
+                        &build_box(
+                            b"mfhd",
+                            &[&(self.compute_sequence_number)(segment, index).to_be_bytes()],
+                        ),
+                        &traf,
+                    ],
+                ),
                 build_box(b"mdat", &[data.as_bytes()]),
             ];
             let delay_ms = (offset_ms + duration_ms - self.burst_ms).max(TICK_MS * (1 + segment));
@@ -262,11 +274,15 @@ pub fn deliver_uploads(
                     }
                     Item::Fragment(bytes) => {
                         if bound_init.is_none() {
+                            let mut arrived = items.iter().filter(|(at_ms, _)| *at_ms <= now_ms);
+                            let latest = match arrived.next_back() {
+                                Some((at_ms, Item::Fragment(bytes))) => (bytes, at_ms * 1000),
+                                _ => (&bytes, at_ms * 1000),
+                            };
                             let result = match runs.assign_fragment(
                                 *id,
                                 &upload.file,
-                                &bytes,
-                                at_ms * 1000,
+                                [(&bytes, at_ms * 1000), latest],
                                 &context,
                             ) {
                                 Assignment::Wait => return true,

@@ -139,12 +139,25 @@ fn encoders_at_different_times_are_separate_runs() {
 
 #[test]
 fn late_request_beside_a_second_encoder_costs_only_one_segment_of_each() {
-    let mut uploads = list_uploads(&[Encoder::new('a', 0, 8), Encoder::new('b', 700, 8)]);
-    find_segment(&mut uploads, 'a', "video", 3).hold_until(7000);
-    check_tracks(
-        &deliver_uploads(uploads, 0..0).0,
-        ["111?1111 222?2222", "11111111 22222222"],
-    );
+    // The later fragments of a request show whether it was held up, so only a whole segment is ambiguous.
+    let cases = [
+        (5, 700, "11111111 22222222"),
+        (1, 2700, "111?1111 222?2222"),
+    ];
+    for (fragments_per_segment, offset_ms, expected) in cases {
+        let encoders =
+            [Encoder::new('a', 0, 8), Encoder::new('b', offset_ms, 8)].map(|encoder| Encoder {
+                fragments_per_segment,
+                ..encoder
+            });
+        let mut uploads = list_uploads(&encoders);
+        let upload = find_segment(&mut uploads, 'a', "video", 3);
+        upload.hold_until(upload.get_start_ms() + offset_ms - 100);
+        check_tracks(
+            &deliver_uploads(uploads, 0..0).0,
+            [expected, "11111111 22222222"],
+        );
+    }
 }
 
 #[test]
@@ -434,11 +447,57 @@ fn manifest_identifies_an_encoder_that_was_blocked_while_the_gateway_was_down() 
 fn each_run_has_the_declarations_of_its_own_manifest() {
     let encoders = [Encoder::new('a', 0, 6), Encoder::new('b', 5000, 3)].map(add_manifest);
     let (_, runs) = deliver_uploads(list_uploads(&encoders), 0..0);
-    let languages = runs.state.runs.iter().map(|run| {
-        runs.get_declarations(&run.id).unwrap()["audio"]
+    let languages = runs.state.runs.values().map(|run| {
+        runs.get_declarations(&run.source).unwrap()["audio"]
             .language
             .clone()
             .unwrap()
     });
     assert_eq!(Vec::from_iter(languages), ["xa", "xb"]);
+}
+
+#[test]
+fn restart_opens_a_run_however_the_encoder_numbers_its_fragments() {
+    let numberings: [fn(i64, i64) -> i64; 6] = [
+        |segment, index| 5 * (segment % 4) + index + 1,
+        |segment, index| 5 * segment + index + 1,
+        |segment, index| 10 * segment + 2 * index + 1,
+        |segment, _| segment + 1,
+        |_, index| index + 1,
+        |_, _| 1,
+    ];
+    for compute_sequence_number in numberings {
+        let encoders =
+            [Encoder::new('a', 0, 6), Encoder::new('b', 12_100, 8)].map(|encoder| Encoder {
+                compute_sequence_number,
+                ..encoder
+            });
+        check_uploads(list_uploads(&encoders), "111111 22222222");
+    }
+}
+
+#[test]
+fn sequence_numbers_separate_encoders_in_step_on_the_unix_epoch() {
+    let encoders = [('a', 0), ('b', 4050)].map(|(name, start_ms)| Encoder {
+        first_time_ms: EPOCH_TIME_MS + start_ms / 2000 * 2000,
+        compute_sequence_number: |segment, index| 5 * segment + index + 1,
+        ..Encoder::new(name, start_ms, 6)
+    });
+    check_uploads(list_uploads(&encoders), "111111 222222");
+}
+
+#[test]
+fn section_before_each_segment_does_not_delay_a_running_encoder() {
+    let mut uploads = list_uploads(&[Encoder::new('a', 0, 40)]);
+    for segment in 1..40 {
+        let mut section = uploads[0].clone();
+        section.hold_until(2000 * segment);
+        uploads.push(section);
+    }
+    find_segment(&mut uploads, 'a', "video", 35).hold_until(72_500);
+    let outcomes = check_uploads(uploads, &"1".repeat(40));
+    let mut later = outcomes
+        .iter()
+        .filter(|outcome| outcome.upload.segment > Some(3));
+    assert!(later.all(|outcome| outcome.wait_ms <= 20));
 }

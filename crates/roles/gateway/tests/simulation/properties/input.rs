@@ -27,6 +27,9 @@ const MIN_SILENCE_US: i64 = 4 * SECOND_US;
 /// A gateway reports a stream as idle after three target durations without input.
 const IDLE_US: i64 = 6 * SECOND_US;
 
+/// A request without a run name waits for at most this long for another run to show itself.
+const MAX_WAIT_US: i64 = 7 * SECOND_US;
+
 pub struct Input<'a> {
     scenario: &'a Scenario,
     /// By run and track.
@@ -143,7 +146,7 @@ impl<'a> Input<'a> {
                 };
                 section.gateway == fragment.gateway
                     && section.time_us <= fragment.time_us
-                    && !self.is_rightly_refused(section, run)
+                    && !self.is_rightly_refused(section, run, track_index)
                     && (self.find_loss(section))
                         .is_none_or(|time_us| time_us > fragment.time_us || is_recorded(time_us))
             })
@@ -168,7 +171,7 @@ impl<'a> Input<'a> {
                         && [receipt.time_us, fragment.due_time_us + MAX_REORDERING_US]
                             .into_iter()
                             .any(|time_us| self.is_silent(run.settings.id, track_index, time_us)))
-                    && !self.is_rightly_refused(receipt, run)
+                    && !self.is_rightly_refused(receipt, run, track_index)
                     && (track.samples[fragment.samples.start].is_key_frame
                         || !self.follows_idle_discontinuity(run.settings.id, receipt))
             };
@@ -318,24 +321,91 @@ impl<'a> Input<'a> {
 
     /// A request may be refused while the disk fails, and one without a run name also while its
     /// gateway has another live run.
-    fn is_rightly_refused(&self, receipt: &Receipt, run: &Run) -> bool {
+    fn is_rightly_refused(&self, receipt: &Receipt, run: &Run, track_index: usize) -> bool {
         if let Some((FailureReason::Storage, time_us)) = receipt.refusal {
             return !self.can_write(receipt.gateway, time_us - REACTION_US..time_us);
         }
         let reason = receipt.refusal.map(|(reason, _)| reason);
-        if reason != Some(FailureReason::AmbiguousRun) || run.settings.has_name {
+        // A request that waits for its run gets no reply from a gateway that crashes, and misses an end.
+        let is_refused = match reason {
+            Some(reason) => matches!(
+                reason,
+                FailureReason::AmbiguousRun | FailureReason::StreamEnded
+            ),
+            None => {
+                receipt.confirmed_at_us.is_none()
+                    && self.has_crash(
+                        receipt.gateway,
+                        receipt.time_us..receipt.time_us + MAX_WAIT_US,
+                    )
+            }
+        };
+        if !is_refused || run.settings.has_name {
             return false;
         }
         // A run expires after three target durations, and a request waits for one.
         let target_duration_us = self.scenario.segment_us.max(2 * SECOND_US);
-        let interval_us =
+        let mut interval_us =
             receipt.time_us - 4 * target_duration_us..receipt.time_us + target_duration_us;
-        let mut others = (0..self.tracks.len()).filter(|other| *other != run.settings.id);
-        others.any(|other| {
-            let sections = self.tracks[other].iter().flat_map(|track| &track.section);
-            (self.list_receipts(other).chain(sections)).any(|other| {
+        // A silence does not count while the gateway is down or paused.
+        let mut stops = Vec::from_iter(self.scenario.faults.iter().filter(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::Crash { .. } | FaultKind::Pause { .. }
+            ) && fault.get_gateway() == Some(receipt.gateway)
+        }));
+        stops.sort_by_key(|fault| -fault.interval_us.end);
+        for fault in stops {
+            if (interval_us.start..=receipt.time_us).contains(&fault.interval_us.end) {
+                interval_us.start -= fault.interval_us.end - fault.interval_us.start;
+            }
+        }
+        let others =
+            (self.scenario.runs.iter()).filter(|other| other.settings.id != run.settings.id);
+        others.into_iter().any(|other| {
+            let sections = (self.tracks[other.settings.id].iter()).flat_map(|track| &track.section);
+            let mut receipts = self.list_receipts(other.settings.id).chain(sections);
+            receipts.any(|other| {
                 other.gateway == receipt.gateway && interval_us.contains(&other.time_us)
-            })
+            }) || (reason.is_some() && self.is_lasting_rival(other, run, track_index, receipt))
         })
+    }
+
+    /// Whether nothing will ever show that `run` has sent `receipt` rather than `other`, whose section
+    /// differs. Either the two have run in step, or a section of `other` has had no accepted media.
+    fn is_lasting_rival(
+        &self,
+        other: &Run,
+        run: &Run,
+        track_index: usize,
+        receipt: &Receipt,
+    ) -> bool {
+        let list_sections = |run: &Run| {
+            let sections = self.tracks[run.settings.id][track_index].section.iter();
+            let sections = sections.filter(|section| section.gateway == receipt.gateway);
+            sections
+                .map(|section| section.time_us)
+                .filter(|&time_us| time_us <= receipt.time_us)
+        };
+        let Some((own_us, other_us)) = list_sections(run).min().zip(list_sections(other).max())
+        else {
+            return false;
+        };
+        let fragments = self.tracks[other.settings.id][track_index]
+            .fragments
+            .iter()
+            .flatten();
+        let mut later =
+            fragments.filter(|later| later.gateway == receipt.gateway && later.time_us >= other_us);
+        let get_zero_us = |run: &Run| {
+            run.settings.input_delay_us
+                + run.settings.capture_us.start * i64::from(!run.settings.is_locked)
+        };
+        let is_in_step = (get_zero_us(run) - get_zero_us(other)).abs() <= MAX_REORDERING_US * 2
+            && other.settings.encoder != run.settings.encoder;
+        let is_unused =
+            other_us + MAX_WAIT_US >= own_us && !later.any(|later| later.confirmed_at_us.is_some());
+        run.tracks[track_index].section != other.tracks[track_index].section
+            && (is_in_step || is_unused)
     }
 }

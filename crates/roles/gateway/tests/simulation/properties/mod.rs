@@ -1,11 +1,13 @@
 //! Judges a history. It knows the scenario, and nothing of the state of the code under test.
 
 mod ambiguity;
+mod confusion;
 mod input;
 mod liveness;
 mod output;
 mod safety;
 
+pub use confusion::prove_first_confusion;
 use input::Input;
 use output::Output;
 
@@ -14,8 +16,8 @@ use crate::{history::History, scenario::Scenario};
 /// The properties that a test asserts.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scope {
-    /// Only that the bytes of each confirmed sample are retrievable.
-    Retrieval,
+    /// Properties 1 to 3.
+    Safety,
     All,
 }
 
@@ -87,12 +89,9 @@ pub fn check_history(scenario: &Scenario, history: &History, scope: Scope) -> Ve
         confirmed_samples: checker.check_retrieval()?,
         ..Coverage::default()
     };
-    if scope == Scope::Retrieval {
-        return Ok(coverage);
-    }
-    let result = violation.map_or_else(|| checker.check_publication(&mut coverage), Err);
+    let result = violation.map_or_else(|| checker.check_publication(&mut coverage, scope), Err);
     if result.is_err()
-        && (!scenario.has_run_names || scenario.reuses_run_names)
+        && scenario.reuses_run_names
         && ambiguity::find_ambiguous_sequence(scenario, &checker.input).is_some()
     {
         coverage.ambiguous_seeds += 1;
@@ -102,13 +101,16 @@ pub fn check_history(scenario: &Scenario, history: &History, scope: Scope) -> Ve
 }
 
 impl Checker<'_> {
-    fn check_publication(&self, coverage: &mut Coverage) -> Verdict {
+    fn check_publication(&self, coverage: &mut Coverage, scope: Scope) -> Verdict {
         coverage.published_samples = self.check_decoding()?;
         self.check_order()?;
         self.check_deletions()?;
         if !self.scenario.has_random_planner && !self.scenario.reuses_run_names {
             self.check_order_of_runs()?;
             self.check_declarations()?;
+            if scope == Scope::Safety {
+                return Ok(());
+            }
             coverage.required_samples = self.check_completeness()?;
             coverage.switches = self.check_switches()?;
             coverage.resumptions = self.check_resumption()?;

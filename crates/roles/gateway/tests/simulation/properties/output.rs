@@ -1,6 +1,9 @@
 //! Decodes the published and the recorded parts into samples.
 
-use std::fmt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
@@ -42,6 +45,8 @@ pub struct Output {
     pub is_lost: SampleTable<bool>,
     /// Whether a recording has the sample at the end, or has had it for the whole window.
     pub is_retrievable: SampleTable<bool>,
+    /// By run and track.
+    sources: BTreeMap<(usize, usize), BTreeSet<String>>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,22 +70,24 @@ impl Output {
             expired_at_us: SampleTable::new(scenario),
             is_lost: SampleTable::new(scenario),
             is_retrievable: SampleTable::new(scenario),
+            sources: BTreeMap::new(),
         };
         let mut decoder = Decoder {
             scenario,
             section: None,
             violation: None,
         };
+        let mut published = BTreeSet::new();
+        let mut repeated = Vec::new();
         for ((epoch, _), entries) in &history.timelines {
             let samples = decoder.decode_track(*epoch, entries)?;
             for sample in &samples {
-                let previous = output.published_at_us[sample.id].replace(sample.time_us);
-                expect!(
-                    decoder,
-                    previous.is_none() || scenario.has_unrelated_copies(),
-                    "3: published twice",
-                    "{sample:?}"
-                );
+                output.published_at_us[sample.id] = Some(sample.time_us);
+                // Without a name, a section that reaches a gateway after a deletion opens a run.
+                let stream = (!scenario.has_run_names).then_some(*epoch);
+                if !published.insert((stream, sample.id.run, sample.id.track, sample.id.index)) {
+                    repeated.push(*sample);
+                }
             }
             output.tracks.push(samples);
         }
@@ -88,6 +95,7 @@ impl Output {
         for (index, part) in history.appends.iter().enumerate() {
             for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
                 output.recorded_at_us[id].get_or_insert(part.time_us);
+                output.record_source(scenario, id, &part.source);
                 output.append_index[id].get_or_insert(index);
                 let expiry_us = part.time_us + i64::from(scenario.window_s) * SECOND_US;
                 output.expired_at_us[id] = part.removed_at_us.filter(|&at_us| at_us >= expiry_us);
@@ -97,6 +105,7 @@ impl Output {
         for part in &history.lost_appends {
             for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
                 output.is_lost[id] = true;
+                output.record_source(scenario, id, &part.source);
             }
         }
         for part in &history.recordings {
@@ -104,7 +113,28 @@ impl Output {
                 output.is_retrievable[id] = true;
             }
         }
+        for sample in repeated {
+            expect!(
+                decoder,
+                output.has_unrelated_sources(sample.id),
+                "3: published twice",
+                "{sample:?}"
+            );
+        }
         Ok((output, decoder.violation))
+    }
+
+    /// Whether the random planner has had several sources of the track of `id`. Two gateways, or one that
+    /// has lost its disk, make them of a run without a name. Only the real planner knows them for one
+    /// run. To the log they equal two encoders with one test pattern, which may follow each other.
+    pub fn has_unrelated_sources(&self, id: SampleId) -> bool {
+        (self.sources.get(&(id.run, id.track))).is_some_and(|sources| sources.len() > 1)
+    }
+
+    fn record_source(&mut self, scenario: &Scenario, id: SampleId, source: &str) {
+        if scenario.has_random_planner && !scenario.has_run_names {
+            (self.sources.entry((id.run, id.track)).or_default()).insert(source.into());
+        }
     }
 }
 

@@ -99,7 +99,7 @@ impl Checker<'_> {
     fn may_be_reordered(&self, previous: SampleId, id: SampleId) -> bool {
         let get_source =
             |id| (self.output.append_index[id]).map(|index| &self.history.appends[index].source);
-        self.scenario.has_unrelated_copies()
+        self.output.has_unrelated_sources(id)
             || (self.scenario.has_random_planner
                 && self.scenario.reuses_run_names
                 && get_source(previous) != get_source(id))

@@ -1,5 +1,6 @@
 //! Decides what a stream publishes. No stored log depends on this module, so it may change freely.
 
+mod copies;
 mod dates;
 mod limits;
 mod locked_switch;

@@ -311,7 +311,8 @@ impl<'a> Planner<'a> {
         recording: &Recording,
     ) -> Option<usize> {
         let publication = self.state.publication.as_ref();
-        let mut passed_us = recording.published_until_us;
+        let mut passed_us =
+            (recording.published_until_us).max(self.find_copy_published_us(source, name));
         if let (Relation::SameTimeline, Some(old)) = (relation, publication) {
             let cursor = old
                 .cursors

@@ -83,6 +83,7 @@ impl<'a> Planner<'a> {
                 let is_concurrent =
                     !is_restart && part.arrived_at_us.abs_diff(copy.arrived_at_us) <= target_us;
                 is_concurrent
+                    || (self.is_copy(other, selected) && self.is_copy(selected, other))
                     || self.is_replacement(other, selected)
                     || self.is_replacement(selected, other)
             }
