@@ -7,7 +7,7 @@ use livetier_manifest::{
     Clip, ClipEnd, DashOptions, Delivery, Document, Encoding, PlaylistRequest, Span, StreamListing,
     TrackFile, TrackListing, render_dash_manifest, render_multivariant_playlist,
 };
-use livetier_timeline::{Excerpt, Track};
+use livetier_timeline::{Excerpt, Stream, Track, TrackKind};
 
 pub(crate) const MULTIVARIANT_PATH: &str = "master.m3u8";
 const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
@@ -28,7 +28,7 @@ pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
     };
     let listing = StreamListing::new(&stream, stream.tracks.iter().map(list_track).collect());
     let clip = Clip {
-        first_msn: archived.msns.start,
+        first_msn: find_first_video_msn(&stream).unwrap_or(archived.msns.start),
         end: ClipEnd::Open,
     };
     let (span, delivery) = (
@@ -77,6 +77,15 @@ pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
         &multivariant,
     ));
     manifests
+}
+
+/// hls.js plays nothing of a finished playlist whose video begins with a gap.
+fn find_first_video_msn(stream: &Stream) -> Option<u64> {
+    let tracks = stream.definition.tracks.iter().zip(&stream.tracks);
+    (tracks.filter(|(definition, _)| definition.kind == TrackKind::Video))
+        .filter_map(|(_, track)| track.segments().iter().find(|segment| !segment.is_gap()))
+        .map(|segment| segment.header.msn)
+        .min()
 }
 
 impl Manifest {

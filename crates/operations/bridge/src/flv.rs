@@ -43,6 +43,10 @@ impl FlvWriter {
         timestamp_ms: u32,
         payload: Bytes,
     ) -> Result<()> {
+        // ffmpeg sends this empty header while it has not yet seen a frame of AAC.
+        if tag_type == TagType::Audio && matches!(payload[..], [0xa0..=0xaf, 0]) {
+            return Ok(());
+        }
         if is_sequence_header(tag_type, &payload) {
             if let Some(previous) = self.sequence_headers.insert(tag_type, payload.clone()) {
                 self.needs_new_input |= previous != payload;
