@@ -47,6 +47,6 @@ the dates of its own selection, and keeps them out until then.
 
 ## A freeze that was not caused by encryption
 
-dash.js once froze after a takeover in the `cbcs` trial. In a repetition with 12 takeovers and two players each, it froze
-in 3 of 24 cases with clear media and no events, and in 0 of 24 with `cbcs`. It stops about 3.1 s into the new period,
+dash.js once froze after a takeover in the `cbcs` trial. In a repetition with 14 takeovers and two players each, it froze
+in 3 of 28 cases with clear media and no events, and in 0 of 28 with `cbcs`. It stops about 3.1 s into the new period,
 inside a buffered range. The cause is not established.
