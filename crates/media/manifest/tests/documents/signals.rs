@@ -117,7 +117,12 @@ fn renditions_with_other_keys_are_in_sets_between_which_players_switch() {
     let mpd = roxmltree::Document::parse(&text).unwrap();
     let sets = (mpd.descendants()).filter(|node| node.has_tag_name("AdaptationSet"));
     let sets = sets.map(|set| {
-        let children = set.children().filter(|node| !node.has_tag_name("Role"));
+        let names = [
+            "ContentProtection",
+            "SupplementalProperty",
+            "Representation",
+        ];
+        let children = (set.children()).filter(|node| names.contains(&node.tag_name().name()));
         Vec::from_iter(children.filter_map(|node| node.attribute("value").or(node.attribute("id"))))
     });
     let expected = [
@@ -176,7 +181,10 @@ fn event_is_in_the_period_that_has_its_date() {
     let mpd = roxmltree::Document::parse(&text).unwrap();
     let periods = (mpd.descendants()).filter(|node| node.has_tag_name("Period"));
     let times = periods.map(|period| {
-        Vec::from_iter((period.descendants()).filter_map(|node| node.attribute("presentationTime")))
+        let events = period
+            .descendants()
+            .filter(|node| node.has_tag_name("Event"));
+        Vec::from_iter(events.filter_map(|node| node.attribute("presentationTime")))
     });
     assert_eq!(Vec::from_iter(times), [["4000000"], ["6000000"]]);
 }
