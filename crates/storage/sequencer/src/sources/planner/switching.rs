@@ -108,7 +108,19 @@ impl<'a> Planner<'a> {
     /// Leaves the selected source once it is overdue, or lacks a track that another has.
     pub(super) fn plan_switch(&self, grid: Grid, selected: &'a Source) -> Option<Decision> {
         let is_other = |source: &Source| !std::ptr::eq(source, selected);
-        let is_successor = |source: &Source| is_other(source) && self.is_overdue(selected, source);
+        let successors = (self.list_recent_sources().map(|(_, source)| source))
+            .filter(|source| is_other(source) && self.is_overdue(selected, source));
+        let successors = Vec::from_iter(successors);
+        // A run does not overtake its predecessor just because it waits less for the selected one.
+        let is_successor = |source: &Source| {
+            successors.iter().any(|&successor| {
+                std::ptr::eq(source, successor)
+                    || (is_other(source)
+                        && source.is_unpublished()
+                        && source.started_at_us < successor.started_at_us
+                        && !source.gateways.is_disjoint(&successor.gateways))
+            })
+        };
         if let Some(decision) = self.plan_selection(&is_successor) {
             return Some(decision);
         }
