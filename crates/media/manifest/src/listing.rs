@@ -7,8 +7,8 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition, Substitute,
-    SupersededTrack, Track, TrackDefinition, TrackId, TrackKind, is_dead_at,
+    Epoch, Incarnations, ListedEvent, Position, Segment, SegmentHeader, Stream, StreamDefinition,
+    Substitute, SupersededTrack, Track, TrackDefinition, TrackId, TrackKind, is_dead_at,
 };
 use parking_lot::Mutex;
 
@@ -16,6 +16,7 @@ use crate::{
     Clip, Document, Extent,
     dash::RenderedPeriods,
     document::{Fragment, RecentFragments},
+    encryption::TrackKeys,
     extent::Boundaries,
 };
 
@@ -34,6 +35,7 @@ pub struct StreamListing {
     pub definition: Arc<StreamDefinition>,
     pub raised_limits: Option<crate::RaisedLimits>,
     pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
+    pub(crate) events: Arc<[ListedEvent]>,
     /// In the order of the definition.
     pub tracks: Vec<Arc<TrackListing>>,
     /// For each track, also for one that lists nothing yet.
@@ -68,6 +70,7 @@ pub struct TrackListing {
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
+    pub(crate) keys: Arc<TrackKeys>,
 }
 
 /// Exactly [`BLOCK_LENGTH`] closed segments.
@@ -102,6 +105,7 @@ impl StreamListing {
             definition: stream.definition.clone(),
             raised_limits: crate::RaisedLimits::from_stream(stream),
             superseded_tracks: stream.superseded_tracks.clone(),
+            events: stream.events.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
             incarnations: (stream.tracks.iter().map(Track::incarnations).cloned()).collect(),
@@ -122,6 +126,7 @@ impl StreamListing {
             definition: self.definition.clone(),
             raised_limits: self.raised_limits,
             superseded_tracks: self.superseded_tracks.clone(),
+            events: self.events.clone(),
             tracks: self.tracks.clone(),
             incarnations: self.incarnations.clone(),
             ended: self.has_clip_ended(clip),
@@ -287,6 +292,9 @@ impl TrackListing {
             };
         }
         self.part_end = part_end;
+        if let Some(keys) = self.keys.find_update(track) {
+            self.keys = keys.into();
+        }
         let next_msn = self.next_position().map_or(0, |position| position.msn);
         let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track
