@@ -317,7 +317,7 @@ impl Recording {
                 !(MAX_FIRST_SAMPLE_US..MIN_EPOCH_TIME_US).contains(start_us)
                     && self.get_removed_us().is_none()
                     // A gateway that has crashed without the cluster time knows only a lower bound.
-                    && self.estimate_start_capture(0) - started_at_us <= STUCK_BACKLOG_US
+                    && self.estimate_capture(0, MAX_SEARCHED_PARTS) - started_at_us <= MAX_REQUEST_DELAY_US
             });
         let arrivals = (self.parts.iter().rev())
             .map(|part| (part.arrived_at_us, part.end_us))
