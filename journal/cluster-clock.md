@@ -33,9 +33,17 @@ The cost is 2.5 more log entries a second in an idle cluster, and a wait of 1.5 
 A wall clock that jumps while all origins are down, with no gateway that kept the time, still steps the clock. Nothing can tell that
 from a longer outage. A recovery from a backup that precedes a jump has the same effect (seeds 7008599 and 10004944).
 
+Such a step made a standby replay 6 s, in either direction of the jump (seeds 10004944 and 20029176). One gateway had dated its media before the
+step, and the other got its first time after it. The log cannot infer the step from a gateway's requests, because a delayed request followed by a
+punctual one looks the same. But the gateway whose clock is raised knows it. It now reports its latest step, and the planner adds that to the arrival of
+the published media when it compares that with another gateway's. It never subtracts one, so a step that is not reported yet can only make a switch skip.
+After a step of the log's time, a switch waits up to 3 s for that report. The first version did not, and switched 100 ms too early.
+
 A gateway had a similar fault. It set its clock by its first reply even if it had been paused before reading it, and then dated its
 arrivals too early by the pause (seed 6071763). It now skips one reply that took over 0.4 s. It also corrected its spool's
 arrival times only in memory, so a second restart brought back the estimates, and a standby replayed 6 s (seed 9011609). The corrections are now stored.
+After two crashes without a reply in between, it subtracted only the second downtime, and dated its oldest media too late by the first
+(seed 10013103). It now keeps the last five.
 
 A wrong guess: the first version took only the log's time, which trails the leader by one commit. A run that began a few milliseconds after a
 deletion then got 409 from a follower, in about one of six runs of a test with real processes. An origin now takes its wall clock if that is within 150 ms of the log.

@@ -105,14 +105,27 @@ The failing seeds were sorted by cause. Almost every fix changed the timing of a
 So the target of none is still missed. A part of the fall comes from the changes to the checker below. A review then made two of its exceptions stricter
 again, and the first 28,000 of those seeds had the same three failures as before. No seed lost a confirmed sample or broke a chain.
 
-| Property | Seeds | Notes |
-|---|---|---|
-| 3, order of two encoders | 10004944 | An origin's wall clock is an hour ahead, and a recovery leaves an empty log, so the cluster clock steps. A standby repeats 6 s. |
-| 3, order of two encoders | 10008406, 10048998 | Two unlocked encoders share a gateway, and one run is short. 0.3 s and 1.2 s of capture time are repeated. |
-| 3, order within a run | 10056814 | A reused name with the random planner. Not analysed. |
-| 4 | 10045435, 10098333 | One encoder on two gateways. Not analysed. |
-| 5 | 10013103, 10047448 | Not analysed |
-| 6 | 10099621 | Not analysed |
+Those nine, and the failures among about 90,000 further seeds, had these causes.
+
+| Property | Seeds | Cause | Fix |
+|---|---|---|---|
+| 3 | 10004944, 20029176 | A wrong wall clock stepped the cluster clock between two gateways. | [Gateways report the step.](cluster-clock.md#what-remains) |
+| 3 | 10048998, 30034187, 34001624 | A gateway crashed before it had the cluster time. Its lower bound of a run's start counted as a request, and hid that the run was steady. | A start that all requests contradict is ignored. |
+| 3 | 10008406 | The second encoder's section was late, so the first was published before the origins knew of it. | Exempt, see below |
+| 3 | 10056814 | A reused name divided a run between two sources, and a random plan selected the older. | Exempt, see below |
+| 4 | 10045435, 33005666 | A run waited longer for its predecessor than a third run did, because it had more of its gateways. The third overtook it. | Only a gateway that reports is awaited, and no run overtakes an earlier one on its gateway. |
+| 4 | 10098333 | A gateway whose copy another had stored first never gave the source its earlier start. | Every gateway that holds samples does. |
+| 4 | 30030687 | Fragments that waited for the origins' copy of their section did not hold back the watermark. | They do. |
+| 5 | 10013103 | A gateway forgot the downtime of the first of two crashes. | It keeps five. |
+| 5 | 10047448 | A source was deselected for a late track, and selected again in a new period. | It continues where it was. |
+| 6 | 10099621, 30020671, 31004075 | Two stalls, or a late request, looked like an encoder that uploads several segments at once. | A filled hole is no burst, and a steadier successor does not wait that long. |
+
+Both exemptions are new changes to the checker, each with an input that has two explanations.
+
+| Exempt | The other explanation |
+|---|---|
+| Two encoders on one gateway, where the second's first fragment came first, but its section only after the first had been published | One encoder has restarted, and all requests of its old run were late. Property 4 demands the new run from its start. Only waiting for a section without a limit would satisfy both. |
+| With a random planner and a reused name, two samples of one run in different sources | An encoder has restarted with its clock set back, which the log must be able to publish. The real planner is still checked. |
 
 ## Mutations
 

@@ -100,8 +100,10 @@ async def send_runs(cluster) -> None:
 async def check_player(cluster, name: str, player, start: float) -> None:
     log_event(f"{name}: {await player.describe(start)}")
     observation = await player.get_observation(start)
-    if observation["errors"] or observation.get("mediaError"):
-        cluster.add_violation("error", f"{name}: {observation['errors'][:2]} {observation.get('mediaError')}")
+    # dash.js raises error 27 for a predicted segment that has become a gap, and plays on: V12 in docs/players.md.
+    errors = [error for error in observation["errors"] if not error[1].startswith("dash.js 27:")]
+    if errors or observation.get("mediaError"):
+        cluster.add_violation("error", f"{name}: {errors[:2]} {observation.get('mediaError')}")
     samples = [(at_time, number) for at_time, number, _ in observation["samples"] if number is not None]
     changes = [next(group) for _, group in itertools.groupby(samples, lambda sample: sample[1])]
     for (previous_time, previous), (at_time, number) in itertools.pairwise(changes):

@@ -260,7 +260,14 @@ impl TrackListing {
 
     /// Whether `track` continues this listing with a gap, or only closes its last segment.
     pub fn can_extend_without_parts(&self, track: &Track) -> bool {
-        self.part_end == track.part_indices().end && self.next_position() != track.next_position()
+        if self.part_end == track.part_indices().end {
+            return self.next_position() != track.next_position();
+        }
+        let next_segment = self
+            .last_position()
+            .and_then(|last| track.get_segment(last.msn + 1));
+        next_segment
+            .is_some_and(|segment| segment.is_gap() && segment.first_part_index == self.part_end)
     }
 
     /// Whether `track` has gained history that this listing lacks, or has lost listed segments.
@@ -301,9 +308,7 @@ impl TrackListing {
             .segments()
             .partition_point(|segment| segment.header.msn < next_msn);
         for segment in track.segments().range(offset..) {
-            // Shaka fails at a gap that nothing follows, so a gap waits for a committed part after it.
-            let needs_part = !segment.is_gap() || part_end < track.part_indices().end;
-            if segment.first_part_index + u64::from(needs_part) > part_end {
+            if segment.first_part_index + u64::from(!segment.is_gap()) > part_end {
                 break;
             }
             let mut listed = segment.clone();

@@ -193,20 +193,6 @@ fn idle_stream_lists_no_segment_before_it_expires_or_after_the_stream_resumes() 
 }
 
 #[test]
-fn gap_is_listed_with_the_committed_part_that_follows_it() {
-    let mut fixture = Fixture::new(&["a0", "v0"], 20);
-    fixture.publish_segments(&["a0", "v0"], 1);
-    fixture.publish_segments(&["v0"], 2);
-    fixture.insert_gaps("a0", 102);
-    fixture.publish_parts("a0", 1);
-    for (withheld_count, has_gap) in [(1, false), (0, true)] {
-        let listing = fixture.extend_listing(withheld_count);
-        let playlist = render_playlist(&listing, Span::Dvr, false).unwrap();
-        assert_eq!(playlist.contains("#EXT-X-GAP"), has_gap, "{playlist}");
-    }
-}
-
-#[test]
 fn gap_after_an_idle_period_does_not_name_an_expired_initialization_section() {
     let mut fixture = Fixture::new(&["a0", "v0"], 20);
     fixture.publish_segments(&["a0", "v0"], 1);
