@@ -120,6 +120,14 @@ Those nine, and the failures among about 90,000 further seeds, had these causes.
 | 5 | 10047448 | A source was deselected for a late track, and selected again in a new period. | It continues where it was. |
 | 6 | 10099621, 30020671, 31004075 | Two stalls, or a late request, looked like an encoder that uploads several segments at once. | A filled hole is no burst, and a steadier successor does not wait that long. |
 
+At commit 1f6f336f, 50,000 new seeds from 40,000,000 had **3 failures**, and none of properties 1 to 3. They are not fixed.
+
+| Property | Seed | Cause |
+|---|---|---|
+| 4 | 40020198 | After a recovery, one gateway of a run declares a hole that the other fills 0.8 s later. The planner has passed it by then. |
+| 5 | 40006168 | A locked run with more tracks and another section takes over inside a segment. One rendition skips 1.6 s. |
+| 6 | 40018522 | After an outage, the stream's creation waits 5 s for a dead run's gateway, which has lost its disk and never reports. |
+
 Both exemptions are new changes to the checker, each with an input that has two explanations.
 
 | Exempt | The other explanation |
