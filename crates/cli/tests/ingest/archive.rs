@@ -101,6 +101,16 @@ async fn archive_resumes_across_a_restart_of_the_encoder_and_equals_the_stream()
         "{manifest}"
     );
 
+    fixture.run_command(&["stream", "delete", STREAM]).await;
+    let recreated = ScriptedEncoder::with_run(&fixture, GATEWAY, "third");
+    recreated.send_inits().await;
+    recreated.send_segments(ALL_TRACKS, 0..2).await;
+    fixture.wait_for_position(STREAM, (1, 1)).await;
+    assert_error(
+        &run_archive(&fixture, directory, &[]).await,
+        "has been created again",
+    );
+
     let other = ["archive", "other", "--output", directory.to_str().unwrap()];
     assert_error(
         &fixture.run_command(&other).await,

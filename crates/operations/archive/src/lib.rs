@@ -13,13 +13,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use livetier_encoding::{decode_frame, encode_frame};
 use livetier_node::ClusterAccess;
-use livetier_timeline::Excerpt;
+use livetier_timeline::{Epoch, Excerpt};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    manifests::MULTIVARIANT_PATH, media::MediaCopier, origins::OriginClient, output::Output,
+    manifests::{DASH_PATH, MULTIVARIANT_PATH},
+    media::MediaCopier,
+    origins::OriginClient,
+    output::Output,
 };
 
 /// One checksummed frame with the [`Excerpt`] of the whole archive.
@@ -55,6 +58,8 @@ struct Archiver<'a> {
     output: &'a Output,
     /// The segments whose files are written. `None` before the first.
     archived: Option<Excerpt>,
+    /// The epoch of the latest excerpt. A recovery can give the same media another one.
+    continued_epoch: Option<Epoch>,
     /// The time of the latest checkpoint, and the end of its segments.
     checkpoint: Option<(Instant, u64)>,
 }
@@ -78,6 +83,7 @@ pub async fn archive_stream(
         origins: &origins,
         output: &output,
         archived,
+        continued_epoch: None,
         checkpoint: None,
     };
     let result = stop
@@ -90,11 +96,13 @@ pub async fn archive_stream(
 
 async fn read_timeline(output: &Output, stream_name: &str) -> Result<Option<Excerpt>> {
     let Some(encoded) = output.read_file(TIMELINE_PATH).await? else {
-        let existing = output.read_file(MULTIVARIANT_PATH).await?;
-        ensure!(
-            existing.is_none(),
-            "it has a {MULTIVARIANT_PATH} that is not an archive's"
-        );
+        for path in [MULTIVARIANT_PATH, DASH_PATH] {
+            let existing = output.read_file(path).await?;
+            ensure!(
+                existing.is_none(),
+                "it has a {path} that is not an archive's"
+            );
+        }
         return Ok(None);
     };
     let archived: Excerpt = decode_frame(&mut &encoded[..])
@@ -114,11 +122,8 @@ impl Archiver<'_> {
         report_progress: impl Fn(Progress),
     ) -> Result<()> {
         let mut copier = MediaCopier::new(self.origins, self.output, options.max_bytes_per_s);
-        while !self
-            .archived
-            .as_ref()
-            .is_some_and(|archived| archived.stream.ended)
-        {
+        // A complete archive is compared too, because the name may have a new stream.
+        loop {
             let new_count = self.copy_excerpt(&mut copier).await?;
             let is_due =
                 (self.checkpoint).is_none_or(|(time, _)| time.elapsed() >= CHECKPOINT_INTERVAL);
@@ -130,6 +135,13 @@ impl Archiver<'_> {
                 report_progress(progress);
             }
             match new_count {
+                _ if self
+                    .archived
+                    .as_ref()
+                    .is_some_and(|archived| archived.stream.ended) =>
+                {
+                    break;
+                }
                 Some(0) if !options.follows_stream => break,
                 Some(0) => sleep(POLL_INTERVAL).await,
                 Some(_) => {}
@@ -147,13 +159,20 @@ impl Archiver<'_> {
             .fetch_excerpt(end_msn.map(|msn| msn - 1))
             .await?;
         let describe_error = "the archive cannot be continued; write the rest to another --output";
+        let epoch = excerpt.stream.epoch;
         if let Some(archived) = &self.archived {
+            // A track that has just been added is still catching up with the others.
+            let is_known = epoch == archived.stream.epoch || Some(epoch) == self.continued_epoch;
+            if is_known && excerpt.msns.end < archived.msns.end && !excerpt.stream.ended {
+                return Ok(Some(0));
+            }
             archived
                 .check_continuation(&excerpt)
                 .context(describe_error)?;
         } else if excerpt.msns.is_empty() {
             return Ok((!excerpt.stream.ended).then_some(0));
         }
+        self.continued_epoch = Some(epoch);
         let msns = end_msn.unwrap_or(excerpt.msns.start)..excerpt.msns.end;
         let epoch = self.archived.as_ref().unwrap_or(&excerpt).stream.epoch;
         copier

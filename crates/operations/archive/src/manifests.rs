@@ -10,6 +10,7 @@ use livetier_manifest::{
 use livetier_timeline::{Excerpt, Stream, Track, TrackKind};
 
 pub(crate) const MULTIVARIANT_PATH: &str = "master.m3u8";
+pub(crate) const DASH_PATH: &str = "manifest.mpd";
 const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
 
 pub(crate) struct Manifest {
@@ -65,7 +66,7 @@ pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
     };
     if let Some(document) = render_dash_manifest(&listing.get_clip_listing(clip), options) {
         manifests.push(Manifest::new(
-            "manifest.mpd".into(),
+            DASH_PATH.into(),
             "application/dash+xml",
             &document,
         ));
