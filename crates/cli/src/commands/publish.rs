@@ -32,11 +32,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let settings = ClientSettings::load(&arguments.location, &arguments.origin)?;
-    let client = IngestClient::new(
-        settings.config.create_client_builder()?,
-        &settings.origins,
-        settings.token.clone(),
-    )?;
+    let client = IngestClient::new(&settings.config, &settings.origins, settings.token.clone())?;
     let reload = settings.follow_changes(client.clone(), arguments.location, arguments.origin);
     let _reload_task = AbortOnDropHandle::new(tokio::spawn(reload));
     let stop = CancellationToken::new();
@@ -86,8 +82,7 @@ impl ClientSettings {
             if let Ok(latest) = Self::load(&location, &urls)
                 && (&latest.origins, &latest.token, &latest.authorities)
                     != (&self.origins, &self.token, &self.authorities)
-                && let Ok(builder) = latest.config.create_client_builder()
-                && client.reconfigure(builder, &latest.origins).is_ok()
+                && client.reconfigure(&latest.config, &latest.origins).is_ok()
             {
                 client.set_token(latest.token.clone());
                 self = latest;

@@ -52,9 +52,8 @@ impl Fixture {
         topology.nodes.push(standby);
         let cluster = TestCluster::create(env!("CARGO_BIN_EXE_livetier"), topology, edit_config);
         let access = ClusterAccess::load(&cluster.config_path()).unwrap();
-        let builder = access.config.create_client_builder().unwrap();
         let ingest = IngestClient::new(
-            builder,
+            &access.config,
             &access.origin_urls(),
             cluster.read_token(TokenScope::Ingest),
         )

@@ -34,8 +34,7 @@ async fn running_gateway_reconnects_to_origins_under_a_new_authority() {
         fixture.wait_until_ready(name, TEST_TIMEOUT).await.unwrap();
     }
     let urls = origins.map(|name| fixture.node(name).https_url().unwrap());
-    let builder = config.create_client_builder().unwrap();
-    fixture.ingest.reconfigure(builder, &urls).unwrap();
+    fixture.ingest.reconfigure(config, &urls).unwrap();
     encoder.send_segments(&[0], 2..4).await;
     fixture.wait_for_position(STREAM, (3, 6)).await;
 }

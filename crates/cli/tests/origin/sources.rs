@@ -30,8 +30,12 @@ async fn start_origins() -> Origins {
 
 fn create_client(origins: &Origins, names: &[&str]) -> IngestClient {
     let urls = Vec::from_iter(names.iter().flat_map(|name| origins.node(name).https_url()));
-    let builder = origins.config().create_client_builder().unwrap();
-    IngestClient::new(builder, &urls, origins.read_token(TokenScope::Ingest)).unwrap()
+    IngestClient::new(
+        origins.config(),
+        &urls,
+        origins.read_token(TokenScope::Ingest),
+    )
+    .unwrap()
 }
 
 /// Part `index` lasts from second `index` to the next. None is independent, so none is published.

@@ -10,6 +10,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use http_body_util::BodyExt;
+use livetier_node::Config;
 use livetier_sequencer::{
     sources::{AppendRequest, EventUpload, SourceStatus},
     text::TextUpload,
@@ -17,7 +19,7 @@ use livetier_sequencer::{
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use serde::Deserialize;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
@@ -25,16 +27,14 @@ use crate::{
     exchange::{Attempt, Reply, Request, get_unix_time_us},
     generation::GenerationFence,
     hedging::{HedgeSchedule, OriginHistory, PROBE_INTERVAL},
+    transport::{HttpClient, build_http_client},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const EPOCH_HEADER: &str = "livetier-epoch";
 const REVISION_HEADER: &str = "livetier-revision";
-const PING_INTERVAL: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A client of the ingest API. Clones share their connections.
 ///
@@ -64,7 +64,7 @@ pub enum IngestError {
 
 /// The base URLs of the origins, and the HTTP client that trusts them.
 struct Endpoints {
-    http: reqwest::Client,
+    http: HttpClient,
     origins: Vec<String>,
     generation: Mutex<GenerationFence>,
 }
@@ -80,16 +80,9 @@ struct SharedState {
 }
 
 impl Endpoints {
-    fn new(builder: reqwest::ClientBuilder, origins: &[String]) -> anyhow::Result<Self> {
+    fn new(config: &Config, origins: &[String]) -> anyhow::Result<Self> {
         anyhow::ensure!(!origins.is_empty(), "no origin has an ingest listener");
-        let http = builder
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(None)
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_TIMEOUT)
-            .http2_keep_alive_while_idle(true)
-            .redirect(reqwest::redirect::Policy::none())
-            .build()?;
+        let http = build_http_client(config)?;
         let origins = origins.iter().map(|url| url.trim_end_matches('/').into());
         Ok(Self {
             http,
@@ -100,15 +93,11 @@ impl Endpoints {
 }
 
 impl IngestClient {
-    /// Creates a client for the origins at the base URLs `origins`. `builder` supplies their trust
+    /// Creates a client for the origins at the base URLs `origins`. `config` supplies their trust
     /// anchors.
-    pub fn new(
-        builder: reqwest::ClientBuilder,
-        origins: &[String],
-        token: String,
-    ) -> anyhow::Result<Self> {
+    pub fn new(config: &Config, origins: &[String], token: String) -> anyhow::Result<Self> {
         let shared = Arc::new(SharedState {
-            endpoints: Mutex::new(Endpoints::new(builder, origins)?.into()),
+            endpoints: Mutex::new(Endpoints::new(config, origins)?.into()),
             revision: AtomicU64::new(0),
             token: Mutex::new(token),
             history: Mutex::new(OriginHistory::new()),
@@ -131,12 +120,8 @@ impl IngestClient {
     }
 
     /// Replaces the trust anchors and the base URLs for the later requests of all clones.
-    pub fn reconfigure(
-        &self,
-        builder: reqwest::ClientBuilder,
-        origins: &[String],
-    ) -> anyhow::Result<()> {
-        *self.shared.endpoints.lock() = Endpoints::new(builder, origins)?.into();
+    pub fn reconfigure(&self, config: &Config, origins: &[String]) -> anyhow::Result<()> {
+        *self.shared.endpoints.lock() = Endpoints::new(config, origins)?.into();
         Ok(())
     }
 
@@ -447,27 +432,27 @@ impl IngestClient {
             observer: request.observer.clone(),
         };
         let url = format!("{}/v1/streams/{}", attempt.origin, request.target);
-        let mut builder = endpoints
-            .http
-            .request(request.method.clone(), url)
-            .bearer_auth(self.shared.token.lock())
+        let authorization = format!("Bearer {}", self.shared.token.lock());
+        let mut authorization = header::HeaderValue::try_from(authorization)?;
+        authorization.set_sensitive(true);
+        let mut builder = hyper::Request::builder()
+            .method(request.method.clone())
+            .uri(reqwest::Url::parse(&url)?.as_str())
+            .header(header::AUTHORIZATION, authorization)
             .header(REVISION_HEADER, revision);
         if let Some(epoch) = &self.epoch {
             builder = builder.header(EPOCH_HEADER, &**epoch);
         }
+        let mut body = reqwest::Body::default();
         if !request.body.is_empty() {
-            let body = request.create_body(attempt.last_byte_us.clone());
-            builder = builder
-                .header(header::CONTENT_LENGTH, request.body.len())
-                .body(body);
+            body = request.create_body(attempt.last_byte_us.clone());
+            builder = builder.header(header::CONTENT_LENGTH, request.body.len());
         }
-        let response = builder
-            .timeout(ATTEMPT_TIMEOUT)
-            .send()
-            .await
-            .map_err(reqwest::Error::without_url)?;
+        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
+        let response = endpoints.http.request(builder.body(body)?);
+        let response = timeout_at(deadline, response).await??;
         let status = response.status();
-        let revision = parse_header(&response, REVISION_HEADER);
+        let revision = parse_header(response.headers(), REVISION_HEADER);
         if let Some(revision) = revision {
             self.shared.revision.fetch_max(revision, Ordering::Relaxed);
             // Other replies need no quorum, so they can come from an origin that lags.
@@ -485,8 +470,7 @@ impl IngestClient {
         let reply = Reply {
             status,
             location,
-
-            body: response.bytes().await?,
+            body: (timeout_at(deadline, response.into_body().collect()).await??).to_bytes(),
         };
         attempt.locations = reply.list_locations();
         let is_final = !status.is_server_error() && !matches!(status.as_u16(), 408 | 429);
@@ -499,8 +483,8 @@ impl IngestClient {
     }
 }
 
-fn parse_header<T: std::str::FromStr>(response: &reqwest::Response, name: &str) -> Option<T> {
-    response.headers().get(name)?.to_str().ok()?.parse().ok()
+fn parse_header<T: std::str::FromStr>(headers: &header::HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// Unlike `sleep_until`, does not wait for the timer's next 1 ms tick if `time` has passed.

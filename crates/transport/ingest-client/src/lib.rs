@@ -8,5 +8,6 @@ pub mod exchange;
 mod generation;
 mod hedging;
 mod proximity;
+mod transport;
 
 pub use client::{IngestClient, IngestError};

@@ -39,7 +39,7 @@ impl Services {
             health: Health::register(context),
             clock: Clock::new(),
             client: IngestClient::new(
-                config.create_client_builder()?,
+                &config,
                 &list_origin_urls(&config),
                 config.read_token(TokenScope::Ingest)?,
             )?,
@@ -135,8 +135,7 @@ impl Services {
     }
 
     fn reconfigure_client(&self, config: &Config) -> anyhow::Result<()> {
-        self.client
-            .reconfigure(config.create_client_builder()?, &list_origin_urls(config))?;
+        self.client.reconfigure(config, &list_origin_urls(config))?;
         self.client
             .set_token(config.read_token(TokenScope::Ingest)?);
         Ok(())
