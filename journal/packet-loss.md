@@ -65,9 +65,11 @@ as the median and the maximum in ms, for parts over 300 kB. Each row is one run 
 | QUIC | 2% | 4, saturated | 376 to 379; 574 | 463 to 489; 715 | 1,175 | 95 |
 | QUIC, and the local fetch stays | 2% | 4, saturated | 366 to 372; 545 | 438 to 440; 646 | 646 | 100 |
 | The same, and followed upstreams change together | 2% | 8 | 296 to 303; 451 | 326 to 331; 490 | 490 | 100 |
+| The same, and retransmissions are sent twice | 2% | 4, saturated | 322 to 336; 412 | 369 to 383; 479 | 479 | 100 |
 | TCP | 5% | 4 | 496 to 540; 1,046 | 516 to 537; 946 | 1,330 | 95 |
 | QUIC | 5% | 4, saturated | 455 to 456; 719 | 485 to 486; 1,045 | 1,045 | 98.3 |
 | QUIC, and the local fetch stays | 5% | 4 | 438 to 451; 554 | 477 to 478; 545 | 545 | 100 |
+| The same, and retransmissions are sent twice | 5% | 4 | 317 to 321; 440 | 360 to 362; 508 | 508 | 100 |
 
 **Records were not the cause.** The first sign of a part reached the farthest edges after 111 ms at p99 at 2%, and 127 ms at 5%. A duplicate feed would have gained nothing.
 
@@ -92,3 +94,18 @@ quinn carries the unchanged HTTP/2 on one stream. What it contributes is a conge
 | Repair data | Not built. It would remove the remaining 160 or 320 ms of retransmissions, but at 5% needs about 16% more bytes, and the limit is 10%. |
 
 The controller tolerates 15% of loss, so on a congested link it takes its streams' bitrate from flows that back off earlier. Live parts cannot be slowed in any case, and rewinds stay on TCP.
+
+## Retransmissions are sent twice
+
+Before this change, parts that had lost a retransmission too arrived after 500 to 550 ms, at the edge of a stall. The server's socket now repeats as many bytes as QUIC has just declared lost. That costs
+2% more bytes at 2% loss, and 3.6% at 5%. These are all runs of three seeds before it, on a machine that was compiling, with the viewers who never stalled in %:
+
+| Scenario | Release build, 4 cores, a shared disk | Test build, tmpfs |
+|---|---|---|
+| `packet-loss-2` | 100, 100, **95**. Seeds 1 and 3 missed the acknowledgement's p99, at 344 and 295 ms. | **99.2**, 100, 100 on 8 cores. Seed 2 missed that p99, at 172 ms. |
+| `packet-loss-2-old-kernel` | 100, 100, **0.8**. In seed 3 that p99 was 549 ms, and D3 broke. | 100, 100, 100 on 8 cores |
+| `packet-loss-5` | | 100, 100, 100 on 4 cores |
+| `packet-loss-bursts` | | **63**, 100, 100 on 4 cores. Seed 1 broke P3b and D3. |
+
+No loss is injected on the path of the acknowledgements, so those misses are probably the machine's. In the failed run of bursts, an edge had no answer for 250 ms from a shield without a fault, while an
+acknowledgement was 220 ms late. The cause is not established. [Shield resilience](../docs/resilience-shield.md#packet-loss) has the runs after the change.

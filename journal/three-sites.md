@@ -55,8 +55,8 @@ Reno is no option for the control connection, which carries 140 kB/s. Sending ea
 ## A distant publisher
 
 `publish` sends a track's overdue parts of one segment as a batch. At 300 ms from every origin, an acknowledgement takes 397 ms and a part lasts
-333 ms. The lag stayed at 533 ms at p50 and 918 ms at p99. One of 30 viewers stalled for 30 ms, so `sites-distant-publisher` missed that gate. The HTTP
-library does not expose the client's socket, which keeps the host's TCP settings.
+333 ms. The lag stayed at 533 ms at p50 and 918 ms at p99. One of 30 viewers stalled for 30 ms, so `sites-distant-publisher` missed that gate. reqwest
+does not expose its socket, which then kept the host's TCP settings. The client now uses hyper with a connector of its own; that run was not repeated.
 
 ## Elections
 

@@ -18,7 +18,7 @@ trips plus a decaying delay, and a fetch waits for as long as its alternative wo
 | A corrupt node | 521 | 460 |
 | Both shields of a region silent | 488 | 377 |
 
-The relay has 69 constants, against a target of 52. The rest are mostly sizes of queues and caches, and timeouts of connections. Merging
+The relay had 69 constants, and has 63 since those with one meaning were merged, against a target of 52. The rest are mostly sizes of queues and caches, and timeouts of connections. Merging
 unrelated ones would only have hidden them.
 
 ## What failed on the way
