@@ -45,8 +45,12 @@ hundreds of events.
 An encoder's events wait in its source until the part that announced them is published. That gives a standby's events
 the dates of its own selection, and keeps them out until then.
 
-## A freeze that was not caused by encryption
+## Freezes at a takeover
 
 dash.js once froze after a takeover in the `cbcs` trial. In a repetition with 14 takeovers and two players each, it froze
 in 3 of 28 cases with clear media and no events, and in 0 of 28 with `cbcs`. It stops about 3.1 s into the new period,
 inside a buffered range. The cause is not established.
+
+Shaka 5.3.8 with HLS, without `shaka-recovery.js`, stopped loading media at the takeover in two trials. The same repetition,
+with eight browsers on three cores, found it stalled for over 3 s in 8 of 18 cases with clear media, and in 6 of 16 with
+`cbcs`. Those counts include stalls from the lack of CPU time, so they show only that encryption is not required for one.
