@@ -39,22 +39,24 @@ enum Step {
 
 impl Follower<'_, '_> {
     /// Publishes the segments before `end_msn`. Without `time`, nothing waits.
-    pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) {
+    /// Returns whether the track has reached that segment, or the end of the video.
+    pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) -> bool {
         for _ in 0..MAX_PARTS_PER_COMMAND {
             match self.find_next_step(end_msn) {
-                None => return,
+                None => return true,
                 Some(Step::Close) => {
                     (self.editor).emit_change(self.track, TrackChange::SegmentClosed)
                 }
                 Some(Step::Append(slot, header, is_last)) => {
                     if time.is_some_and(|time| self.schedule.should_wait(&slot, &self.feeds, time))
                     {
-                        return;
+                        return false;
                     }
                     self.append_part(&slot, header, is_last);
                 }
             }
         }
+        false
     }
 
     fn find_next_step(&self, end_msn: u64) -> Option<Step> {

@@ -73,6 +73,12 @@ struct Owner {
     source: Option<String>,
 }
 
+/// Precedes the first owner of a text track. No sender's cues belong to the segments of earlier owners.
+const NO_OWNER: Owner = Owner {
+    term: u64::MAX,
+    source: None,
+};
+
 /// For each timeline that belongs to an owner, the arrivals that do.
 type Timelines = BTreeMap<FeedTimeline, Range<i64>>;
 
@@ -191,8 +197,8 @@ impl Sequencer {
             is_exact: owner.source.is_some(),
         });
         for track in definition.text_track_ids() {
-            let (previous, mut schedule) = (text.tracks.remove(&track))
-                .unwrap_or_else(|| (owner.clone(), Schedule::default()));
+            let (previous, mut schedule) =
+                (text.tracks.remove(&track)).unwrap_or_else(|| (NO_OWNER, Schedule::default()));
             let mut follow_video =
                 |sequencer: &mut Self, schedule: &mut Schedule, owner: &Owner, end_msn, time| {
                     let timelines = sequencer.list_timelines(name, owner, &text);
@@ -202,11 +208,14 @@ impl Sequencer {
                         schedule,
                         feeds: select_feeds(&mut text, &definition, track, &timelines),
                     };
-                    follower.publish_parts(end_msn, time);
+                    follower.publish_parts(end_msn, time)
                 };
             if previous.term != owner.term {
                 let end_msn = self.streams[&epoch].lease.first_msn.unwrap_or(0);
-                follow_video(self, &mut schedule, &previous, end_msn, None);
+                if !follow_video(self, &mut schedule, &previous, end_msn, None) {
+                    text.tracks.insert(track, (previous, schedule));
+                    continue;
+                }
                 schedule.reset_timeline();
             } else if previous != owner {
                 schedule.change_sender();

@@ -450,3 +450,23 @@ fn renewal_of_the_log_time_does_not_end_the_wait_beside_a_direct_writer() {
     .unwrap();
     assert_eq!(describe_cues(&fixture), "punctual@0-15");
 }
+
+#[test]
+fn track_that_a_later_run_adds_has_no_cues_beside_the_earlier_run() {
+    // With parts of 0.1 s, the earlier run's segments take more than one command.
+    for (fragment_us, duration_ms) in [(400_000, 6000), (100_000, 220_000)] {
+        let encoders = [
+            create_encoder("A", "g1", 0..duration_ms),
+            create_encoder("B", "g1", duration_ms + 1000..duration_ms + 7000),
+        ];
+        let encoders =
+            encoders.map(|run| run.edit_tracks("", |track| track.fragment_us = fragment_us));
+        let mut fixture = Fixture::new(&encoders);
+        fixture.run_until(duration_ms * 1000);
+        for (_, upload) in list_segments(&encoders[1], 0) {
+            send_text(&mut fixture, upload).unwrap();
+        }
+        fixture.run_until(duration_ms * 1000 + 9 * SECOND);
+        assert_eq!(describe_cues(&fixture), " | B0@0-15 B1@20-35 B2@40-55");
+    }
+}
