@@ -35,3 +35,4 @@ The first form is that of commit 8ef2020b, and `experiments/locked-switch-discon
 - Error 1011 seemed to come from a gap that an edge listed before it held the next part, since Shaka's code stops at a gap that nothing follows.
   With both listed together, the error remained in 4 of 4 runs, so that change was reverted. In the one that was traced, Shaka raised it while it
   tried the other rendition. With the helpers of `web/`, one run had no repeated frame, but the error, a freeze of 5.9 s and a skip of 4.4 s.
+  The first form froze that player for 20.5 s.
