@@ -4,6 +4,7 @@ use std::{fs, path::Path, process::Output};
 
 use axum::{Router, http::Uri};
 use bytes::Bytes;
+use livetier_cluster::testing::wait_until;
 use serde_json::{Value, json};
 
 use crate::{
@@ -85,7 +86,14 @@ async fn archive_resumes_across_a_restart_of_the_encoder_and_equals_the_stream()
 
     let restarted = ScriptedEncoder::with_run(&fixture, GATEWAY, "second");
     restarted.send_inits().await;
+    let subtitles = b"WEBVTT\n\n00:00.500 --> 00:01.500\nGoal\n".to_vec();
+    assert_eq!(restarted.send_file("en.vtt", subtitles).await.0, 200);
     restarted.send_segments(ALL_TRACKS, 0..3).await;
+    wait_until("the stream has a text track", async || {
+        let stream = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
+        stream.definition.tracks.len() > ALL_TRACKS.len()
+    })
+    .await;
     fixture.wait_for_position(STREAM, (4, 1)).await;
     let (output, expected) = tokio::join!(
         run_archive(&fixture, directory, &[]),
@@ -93,13 +101,21 @@ async fn archive_resumes_across_a_restart_of_the_encoder_and_equals_the_stream()
     );
     assert_eq!(parse_result(&output)["is_complete"], true);
     let archived = download_archive(&fixture, directory).await;
-    assert!(list_segments(&archived) == list_segments(&expected));
+    assert!(list_segments(&archived[..3]) == list_segments(&expected[..3]));
+    // The text track did not exist when the first two segments were archived.
+    assert!(list_segments(&archived[3..])[2..] == list_segments(&expected[3..])[2..]);
     assert_eq!(archived[0].list_discontinuities(), [2]);
     let manifest = fs::read_to_string(directory.join("manifest.mpd")).unwrap();
     assert!(
         manifest.contains(r#"type="static""#) && manifest.matches("<Period ").count() == 2,
         "{manifest}"
     );
+
+    assert!(manifest.contains(r#"contentType="text""#), "{manifest}");
+    for text in manifest.split(r#"initialization=""#).skip(1) {
+        let path = text.split('"').next().unwrap();
+        assert!(directory.join(path).exists(), "{path}");
+    }
 
     fixture.run_command(&["stream", "delete", STREAM]).await;
     let recreated = ScriptedEncoder::with_run(&fixture, GATEWAY, "third");

@@ -114,14 +114,17 @@ impl TrackOutput<'_> {
         msns: Range<u64>,
         written: &mut BTreeSet<(String, InitId)>,
     ) -> Result<()> {
-        let mut ids =
-            BTreeSet::from_iter(msns.filter_map(|msn| self.track.get_segment(msn)?.header.init));
+        let mut ids = BTreeSet::from_iter(
+            msns.filter_map(|msn| self.track.get_segment(msn)?.header.init)
+                .filter(|&id| self.track.get_init(id).is_some()),
+        );
+        let format = self.definition.get_text_format();
+        // A DASH manifest gives all sections of a text track this one name.
+        ids.extend(format.map(|_| InitId::compute(&[])));
         ids.retain(|&id| written.insert((self.definition.name.clone(), id)));
-        for (id, stored) in self.track.inits().filter(|(id, _)| ids.contains(id)) {
-            let bytes = self
-                .definition
-                .get_text_format()
-                .map_or_else(|| stored.clone(), render_section);
+        for id in ids {
+            let stored = || self.track.get_init(id).cloned().unwrap_or_default();
+            let bytes = format.map_or_else(stored, render_section);
             self.write_file(MediaFile::Init(id), false, bytes).await?;
         }
         Ok(())
