@@ -43,12 +43,12 @@ const DEADLINE_INTERVAL_COUNT: u32 = 2;
 const MAX_INPUT_WAIT: Duration = Duration::from_millis(750);
 /// The same if the handler may hold the request briefly, so that its response needs a second turn.
 const MAX_POLL_WAIT: Duration = Duration::from_millis(400);
-/// The same for a client that was shed, once the late turns of a shedding have ended.
+/// The same for a client that was shed, whose turns must be few.
 const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
+/// The same for a further connection of a client. Its handshake and its request each wait this long.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(250);
 /// Such a hold is expected for this long after such a response, and for the first request.
 const POLLING_DURATION: Duration = Duration::from_secs(7);
-/// Its multiples are spread evenly from 0 to 1, modulo 1.
-const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
 const MAX_RETRY_WAIT: Duration = Duration::from_millis(750);
 /// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
@@ -96,7 +96,6 @@ pub struct Scheduler {
     /// The end of the time that `meter` has recorded.
     clock: Instant,
     pause_time: Option<Instant>,
-    start_time: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -198,7 +197,6 @@ impl Scheduler {
             late_excess_s: [0.0; 3],
             clock: now,
             pause_time: None,
-            start_time: now,
         }
     }
 
@@ -275,13 +273,11 @@ impl Scheduler {
 
     /// The socket at `index` has become readable or writable.
     pub fn schedule_input(&mut self, index: usize, now: Instant) {
-        let has_shed_recently = self.has_shed_recently(now);
         self.classify_arrival(index, now);
         let client = &mut self.clients[index];
         let max_wait = match now < client.polling_end_time || client.status == Status::Undecided {
-            true if client.status == Status::Interrupted && !has_shed_recently => {
-                MAX_INTERRUPTED_POLL_WAIT
-            }
+            true if client.is_interrupted() => MAX_INTERRUPTED_POLL_WAIT,
+            true if client.is_expected && client.status == Status::Undecided => MAX_EXPECTED_WAIT,
             true => MAX_POLL_WAIT,
             false => MAX_INPUT_WAIT,
         };
@@ -392,11 +388,6 @@ impl Scheduler {
 
     /// Queues the connection at `index` in the highest class that its status allows.
     fn schedule_work(&mut self, index: usize, now: Instant) {
-        if self.clients[index].is_interrupted() {
-            let turn_time = now + self.compute_phase_wait(index, now);
-            let deadline = &mut self.clients[index].input_deadline;
-            *deadline = Some(turn_time.min(deadline.unwrap_or(turn_time)));
-        }
         let client = &self.clients[index];
         let status = client.status;
         let (class, key) = match status {
@@ -418,13 +409,6 @@ impl Scheduler {
         if matches!(status, Status::AwaitingHello | Status::Undecided) {
             self.detect_surge(now);
         }
-    }
-
-    /// Returns the time until the phase of the connection at `index` in a period of [`MAX_INPUT_WAIT`].
-    /// Connections that were shed together would otherwise take a quarter of some rounds, and nothing of others.
-    fn compute_phase_wait(&self, index: usize, now: Instant) -> Duration {
-        let period_count = (now - self.start_time).div_duration_f64(MAX_INPUT_WAIT);
-        MAX_INPUT_WAIT.mul_f64((index as f64 * GOLDEN_RATIO - period_count).rem_euclid(1.0))
     }
 
     /// A crowd that resumes may come from the spare server, whose failure is reported later.

@@ -359,20 +359,3 @@ fn only_a_client_that_was_promised_nothing_is_evicted() {
     thread.scheduler.remove_client(1);
     assert_eq!(thread.scheduler.find_evictable_client(thread.now), None);
 }
-
-#[test]
-fn clients_that_were_shed_together_get_their_turns_at_an_even_rate() {
-    let mut thread = Thread::with_clients(80);
-    for index in 0..80 {
-        thread.scheduler.shed_client(index, thread.now);
-        thread.scheduler.schedule_input(index, thread.now);
-    }
-    let mut turn_counts = [0; 5];
-    for client in thread.scheduler.clients.iter().map(|(_, client)| client) {
-        turn_counts[(client.compute_deadline() - thread.now).as_millis() as usize / 150] += 1;
-    }
-    assert!(
-        turn_counts.iter().all(|count| (14..=18).contains(count)),
-        "{turn_counts:?}"
-    );
-}
