@@ -94,7 +94,12 @@ drops that one upload, which changes nothing before it, and the seed must pass. 
 | Copies in the planner; rival claims to a section | 4,000 | Yes | 20 |
 | An early request is as likely as a late one; batches | 6,000 | Yes | 11 |
 | A sender with a waiting request is not silent | 6,000 | Yes | 8 |
-| A late section is matched to the requests that wait for it | 4,000 | Yes | 10 |
+| Contests with waiting requests; earliest of two first requests | 4,000 | Yes | 10 |
+| A late section is matched to the requests that wait for it | 12,000 | Yes | 21 |
+| A section that two encoders may own stays refused | 8,000 | Yes | 11 |
+
+So the target of none is missed. From the fifth stage on, each round fixed half or more of its own seeds, and the next batch had
+as many of other kinds. None lost a confirmed sample. Most need an encoder whose section is missing while another run starts.
 
 Wrong guesses:
 

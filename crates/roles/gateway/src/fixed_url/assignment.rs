@@ -52,6 +52,13 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// Whether the request is early, and has arrived before the burst of `fit` that would explain that.
+    fn is_overtaken(&self, fit: &Fit) -> bool {
+        fit.delay_us < -JITTER_US
+            && (fit.sender.clock.as_ref())
+                .is_some_and(|clock| clock.is_overtaken(self.request.arrived_at_us))
+    }
+
     /// `fit` is the only sender with media that can have sent the request.
     pub fn decide_for_sender(&self, fit: &Fit, sections: &[Section]) -> Decision {
         let rivals = sections.iter().copied();
@@ -83,14 +90,14 @@ impl<'a> Evidence<'a> {
         }));
         let has_unseen_rival = self.has_unseen_rival(Some(fit.id));
         let is_taken = (fit.sender.refusals.iter()).any(|other| other.contests(&fit.position));
-        let is_overtaken = !fit.is_late()
-            && (fit.sender.clock.as_ref())
-                .is_some_and(|clock| clock.is_overtaken(self.request.arrived_at_us));
-        if !fit.is_punctual() && is_overtaken && fit.sender.run.is_some() {
+        let is_overtaken = self.is_overtaken(fit);
+        if is_overtaken && fit.sender.run.is_some() {
             return self.wait_for_rivals(UNSEEN_ENCODER);
         }
         let is_doubtful = fit.is_early && !(others.is_empty() && sections.is_empty());
-        if !fit.is_punctual() && (has_unseen_rival || is_taken || is_overtaken || is_doubtful) {
+        if (fit.sender.is_pending() && fit.sender.is_disputed)
+            || !fit.is_punctual() && (has_unseen_rival || is_taken || is_overtaken || is_doubtful)
+        {
             return self.wait_for_rivals(self.refuse(&[fit], sections));
         }
         // A second encoder with the same section can be in step, and have lost its first request.
@@ -191,6 +198,7 @@ impl<'a> Evidence<'a> {
             _ if self.is_contested() => self.refuse(fits, sections),
             [fit]
                 if !fit.is_late()
+                    && !self.is_overtaken(fit)
                     && state
                         .has_manifest_after(fit.sender, arrived_us - state.target_duration_us) =>
             {

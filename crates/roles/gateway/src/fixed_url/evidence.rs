@@ -210,7 +210,11 @@ impl<'a> Evidence<'a> {
             .filter(|(id, section)| self.starts_with(section) && !self.was_excluded(*id));
         let punctual =
             Vec::from_iter((punctual.map(|fit| fit.id)).chain(starting.map(|(id, _)| *id)));
-        if !punctual.is_empty() && !is_in_step && request.backlog_us <= JITTER_US {
+        let is_burst = |id: &Id| {
+            fits.iter()
+                .any(|fit| fit.id == *id && fit.delay_us < -JITTER_US)
+        };
+        if !punctual.iter().all(is_burst) && !is_in_step && request.backlog_us <= JITTER_US {
             return Decision::Refuse(punctual);
         }
         let sections = (sections.iter())

@@ -209,8 +209,11 @@ impl<'a> Fit<'a> {
             + (now_us - request.arrived_us.max(track_sent_us)).max(0);
         let idle_us = sender.idle_us
             + waited_us * i64::from(delay_us > JITTER_US && !request.busy_senders.contains(&id));
-        let has_successor = (state.list_senders(&sender.track))
-            .any(|(other_id, other)| other_id != id && other.sent_us + JITTER_US > sender.sent_us);
+        let has_successor = (state.list_senders(&sender.track)).any(|(other_id, other)| {
+            other_id != id
+                && other.sent_us + JITTER_US > sender.sent_us
+                && !(other.is_unused() && other.has_section_of(sender))
+        });
         let is_expired =
             has_successor && idle_us.max(silence_us.min(delay_us)) > state.get_expiry_us();
         Some(Self {

@@ -30,6 +30,7 @@ impl State {
             let is_free = match self.find_run_track(run, track) {
                 Some(own) => {
                     own.sent_us <= opened_us + JITTER_US
+                        && own.opened_us + JITTER_US < opened_us.min(request.arrived_us)
                         && !(request.busy_senders.iter()).any(|id| {
                             self.senders
                                 .get(id)
@@ -59,11 +60,14 @@ impl State {
                     Group::Existing { run, shift_us: 0 }
                 }
                 _ if !has_waited => Group::Wait,
-                // A late request would give a wrong shift.
-                Some(1..)
+                // A late request would give a wrong shift, and one of another encoder a wrong run.
+                Some(..0 | 1..)
                     if self.find_run_track(run, track).is_none()
-                        && !request.is_paced
-                        && request.measure_start_delay_us(sender, self).abs() > JITTER_US =>
+                        && (self.list_senders(track).count() > 1
+                            || self.runs.len() > 1
+                            || (!request.is_paced
+                                && request.measure_start_delay_us(sender, self).abs()
+                                    > JITTER_US)) =>
                 {
                     Group::New
                 }

@@ -216,6 +216,11 @@ impl State {
             sender.timeline.last.segment_number = request.segment_number;
             return self.record_activity(id, request.arrived_us, 0);
         };
+        sender.is_disputed |= sender.is_pending()
+            && sender
+                .refusals
+                .iter()
+                .any(|other| other.contests(&position));
         sender.refusals.truncate(MAX_REFUSALS - 1);
         sender.refusals.insert(0, position);
         // A sender without a section is known only by its refused requests.
@@ -273,6 +278,7 @@ impl State {
         let is_unnumbered =
             (self.list_senders(&track)).any(|(_, other)| other.timeline.is_numbered == Some(false));
         let sender = self.get_sender_mut(id);
+        sender.is_disputed = false;
         // An encoder that has restarted numbers its fragments as it did before.
         sender.timeline.is_numbered = is_unnumbered.then_some(false);
         (sender.run, sender.shift_us, sender.request) = (Some(run), shift_us, None);

@@ -74,7 +74,10 @@ impl Evidence<'_> {
             }
             _ if is_equal => false,
             Relation::Fills => self.may_start_with(section),
-            _ if section.is_stopped || !sender.can_change_to(section) => {
+            _ if section.is_stopped
+                || section.opened_us < sender.opened_us
+                || !sender.can_change_to(section) =>
+            {
                 !fit.is_punctual() && self.may_start_with(section)
             }
             _ => true,
@@ -131,7 +134,7 @@ impl Evidence<'_> {
             _ if sender.is_pending() => self.refuse(&[fit], sections),
             _ if !is_unique || has_other_owner || section.request.is_some() => refuse_all(),
             _ if sender.section.is_none() && fit.is_late() && fit.relation == Relation::Fills => {
-                Decision::Refuse(vec![fit.id])
+                refuse_all()
             }
             _ if sender.section.is_none() => claim,
             Relation::Fills => self.refuse(&[fit], sections),
@@ -260,9 +263,9 @@ impl Evidence<'_> {
             && state.has_new_manifest_after(sender.opened_us))
             || state.find_sibling_run(section, self.request).is_some()
         {
-            match sender.has_section_of(section) {
+            match sender.has_section_of(section) && section.opened_us <= self.request.arrived_us {
                 true => claim,
-                false => self.wait_after_arrival(JITTER_US, claim),
+                false => self.wait_for_rivals(claim),
             }
         } else if !sender.has_section_of(section) {
             self.wait_for_rivals(claim)

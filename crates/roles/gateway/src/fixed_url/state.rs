@@ -74,6 +74,8 @@ pub(super) struct Sender {
     /// The latest refused requests that it may have sent.
     #[serde(skip)]
     pub refusals: Vec<Position>,
+    /// Two encoders have sent requests that can be its own, and its section can be that of either.
+    pub is_disputed: bool,
     /// An MPD or a later section has shown that another sender continues the track.
     pub is_stopped: bool,
     pub timeline: Timeline,

@@ -59,13 +59,15 @@ impl Evidence<'_> {
         let is_burst = punctual.any(|other| other.arrived_us <= request.arrived_us + BATCH_US);
         let has_new_manifest =
             state.has_new_manifest_after(request.arrived_us - state.get_wait_us());
-        let is_identified = state.has_manifest_after(sender, request.arrived_us - BATCH_US);
+        let since_us = (request.arrived_us - state.target_duration_us).max(state.started_us - 1);
+        let is_identified =
+            state.has_manifest_after(sender, since_us.max(sender.sent_us - BATCH_US));
         let has_successor = (self.others.iter()).any(|other| other.follows_in_real_time(request));
         let section = sections
             .iter()
             .find(|(_, section)| self.starts_with(section));
         let join = Decision::Join(fit.id);
-        if (is_identified || is_burst) && !has_new_manifest && section.is_none() {
+        if (is_identified || (is_burst && section.is_none())) && !has_new_manifest {
             return self.wait_after_arrival(BATCH_US, join);
         }
         let is_unseen = match has_continued {
@@ -110,6 +112,7 @@ impl Evidence<'_> {
                 }
             };
             fit.is_lacking()
+                && !(fit.sender.is_stopped && fit.sender.is_pending())
                 && is_known
                 && (!is_far_ahead(fit)
                     || (!fit.is_expired

@@ -501,3 +501,19 @@ fn section_before_each_segment_does_not_delay_a_running_encoder() {
         .filter(|outcome| outcome.upload.segment > Some(3));
     assert!(later.all(|outcome| outcome.wait_ms <= 20));
 }
+
+#[test]
+fn manifest_before_a_late_segment_identifies_its_encoder_after_a_restart_of_the_gateway() {
+    let mut uploads = list_uploads(&[add_manifest(Encoder::new('a', 0, 4))]);
+    for upload in uploads
+        .iter_mut()
+        .filter(|upload| upload.get_start_ms() > 6100)
+    {
+        upload.hold_until(if upload.segment.is_some() {
+            23_000
+        } else {
+            22_100
+        });
+    }
+    check_tracks(&deliver_uploads(uploads, 6100..22_000).0, ["1111"; 2]);
+}

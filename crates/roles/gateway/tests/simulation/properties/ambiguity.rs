@@ -1,5 +1,5 @@
-//! The sequences of requests without a run name that equal a valid sequence of other runs. No gateway
-//! can assign both correctly. `docs/encoders.md` lists them.
+//! The sequences of requests under a reused run name that equal a valid sequence of other runs. No
+//! gateway can assign both correctly.
 
 use super::input::{Input, Receipt};
 use crate::{
