@@ -59,7 +59,7 @@ That count, the second length in each branch, and the late cancellation of names
 | Option | Cost | Hole |
 |---|---|---|
 | Only the leader commits | One fsync. Across sites the receiving origin is a follower, so an upload takes two round trips, 160 ms instead of 80 (calculated). | None |
-| A distant follower commits on its own stored index, as it did before (chosen) | One fsync | If that follower then loses its disk and its acceptance, the third origin lacks the entry, and a survivor reboots before the next commit, the part gets a new name. No byte is lost or wrong. |
+| A distant follower commits on its own stored index, as it did before (chosen) | One fsync | If that follower loses its disk before either peer has stored its index, and a survivor reboots before the next commit, the part gets a new name. No byte is lost or wrong, but it breaks P4a, which the first design kept. No test has this case. |
 | Store the index, but do not wait for it | None | That renaming in one site too, after a power cut with one dead disk, which is a likely pair of faults. Not built. |
 | Skip the second fsync if all three have the entry | Usually none in one site | "On two disks" must then count as a proof, which is false for an entry of an earlier term, as in figure 8. Not built. |
 

@@ -5,7 +5,7 @@ PLAYER is hls.js, shaka, shaka-dash or dash.js
 Promise: P2a, and docs/sources.md ("Interchangeable runs").
 Trigger: the runs count from the Unix epoch, with equal sections and key frames, and different samples. Each stops at
 another phase of a segment, while its successor is running.
-Expected: no fatal error, no frame number that falls, no freeze of over three target durations, and no skip of over a segment and 1 s.
+Expected: no fatal error, no frame number that falls, no freeze of over 4 s (6 s with --allow-long-freeze), and no skip of over a segment and 1 s.
 --control: each run stops at a segment's end.
 --allow-repeated-part: the frame number may fall by one part, as stock Shaka's does after a preload hint.
 """
@@ -30,7 +30,7 @@ PLAYERS = {
 }
 STOP_TIMES_S = [26 + 10 * index + (0.02 if IS_CONTROL else (1 + index % 5) / 3 + 0.02) for index in range(6)]
 DURATION_S = 88
-MAX_FREEZE_S = 6
+MAX_FREEZE_S = 6 if "--allow-long-freeze" in sys.argv else 4
 MAX_SKIPPED_FRAMES = 3 * FRAME_RATE
 MAX_REPEATED_FRAMES = FRAME_RATE // 3 if "--allow-repeated-part" in sys.argv else 0
 

@@ -60,7 +60,7 @@ async def run_scenario(cluster: Cluster) -> None:
         index = publisher.live_positions["v0"]
         name = f"p{index}.m4s" if kind == "part" else f"live.m3u8?_HLS_msn={index // 6}&_HLS_part={index % 6}"
         if kind == "plain reload":
-            name, index = "live.m3u8", index - 4
+            name, index = "live.m3u8", index - 3
         responses = await asyncio.gather(
             *[cluster.send_once(CACHE_PORT, f"/t/{token}{publisher.get_track_path('v0')}{name}") for _ in range(12)]
         )

@@ -438,8 +438,10 @@ fn locked_encoder_that_cuts_its_audio_differently_follows_a_gap_in_all_tracks() 
         fixture.describe_track("v0"),
         "A0-20 A20-40 A40-60 A60-68 - B80-100 B100-120"
     );
-    let description = fixture.describe_track("a0");
-    assert!(description.contains("-68 - B78-"), "{description}");
+    assert_eq!(
+        fixture.describe_track("a0"),
+        "A0-20 A20-40 A40-61 A61-68 - B78-99 B99-120"
+    );
 }
 
 #[test]
