@@ -51,6 +51,15 @@ dash.js once froze after a takeover in the `cbcs` trial. In a repetition with 14
 in 3 of 28 cases with clear media and no events, and in 0 of 28 with `cbcs`. It stops about 3.1 s into the new period,
 inside a buffered range. The cause is not established.
 
-Shaka 5.3.8 with HLS, without `shaka-recovery.js`, stopped loading media at the takeover in two trials. The same repetition,
+Shaka 5.3.8 with HLS, without `shaka-recovery.js`, stopped loading media at the takeover in three trials. The same repetition,
 with eight browsers on three cores, found it stalled for over 3 s in 8 of 18 cases with clear media, and in 6 of 16 with
 `cbcs`. Those counts include stalls from the lack of CPU time, so they show only that encryption is not required for one.
+
+| Case of `broadcast.measure.ts` | Results with the final player settings |
+|---|---|
+| `cenc` | It passed once. |
+| `cenc-rotation` | It passed once on idle cores. On overloaded ones, Shaka with HLS froze at the takeover once, and missed the last marker once. |
+| `cbcs-lead` | dash.js froze at the takeover once, and Shaka with HLS once. With `shaka-recovery.js` it passed once. |
+| `cbcs-lead-rotation` | It never passed. Shaka with HLS froze at the takeover once, and a DASH player once. On overloaded cores, dash.js reported an unavailable segment before the restart. |
+
+The `cbcs` cases fail more often than the `cenc` ones, and these few runs cannot tell whether that is chance.
