@@ -44,8 +44,20 @@ a segment would no longer have its parts' content, and the schedule would exist 
 | hls.js times a blocking reload out after 0.8 target durations, counts the timeouts of all playlists together, and treats the third as fatal. With subtitles selected, an encoder's restart of 2 s stopped it for good (`audioTrackLoadTimeOut`). | An edge answers a held reload of a text track after three quarters of that time, with the current playlist. This breaks the letter of the blocking reload, for text only. |
 | With WebVTT and IMSC in one group, Shaka parsed IMSC as WebVTT, raised error 2000 and stopped. hls.js takes every rendition for IMSC if the variant's `CODECS` names it. | The variant names IMSC only if all text is IMSC. Otherwise the rendition has a `CODECS` attribute, which Shaka reads. |
 | With steering, Shaka requested the multivariant playlist in place of the subtitles, because it takes no pathway from `SUBTITLES`. | The rendition has a `PATHWAY-ID` attribute, which Shaka reads. |
+| Shaka with HLS loaded but never displayed subtitles that were first selected after a change of pathway. By its source, the other host's `EXT-X-MAP` becomes a reference without a timescale, so the text engine never learns the video's timestamp offset. | None in the server, whose pathways need different hosts. With `preferredText`, the cues continued across the move. |
 | By its source, hls.js drops a cue whose identifier it has seen, and takes each `mdat` box for one IMSC document. | Identifiers are dropped, and each document gets its own fragment. |
 | dash.js does not load a track that joins a period later. | A period lists its text with the video's segment timeline, and the edge holds the request. |
+
+## A track that a later run adds
+
+An added track gets the earlier segments too. The first version filled them from the current run's cues by decode time, so after a
+restart that brought the first subtitles, they appeared on the previous run's video. The segments before the current writer's now have no sender.
+
+## The cost without subtitles
+
+An edge served 600 viewers of the reference stream at `--size-scale 0.02`, in a development build on three shared cores. Its CPU time in 10 s,
+alternately, was 1,241, 1,379 and 1,457 ms before, and 1,434, 1,289 and 1,360 ms after. The second build also had other changes of
+the edge, and a difference under about 10% would not show.
 
 ## Captions that start late
 

@@ -8,10 +8,10 @@ import { stopProcess } from "./support/processes";
 const STREAM = "subtitled";
 const PLAYERS = [
   ["hls.js", "master.m3u8"],
-  // Without the module, Shaka freezes at this restart also in a stream without subtitles (V22).
   ["Shaka with recovery", "master.m3u8"],
   ["Shaka", "manifest.mpd"],
   ["dash.js", "manifest.mpd"],
+  ["Shaka", "master.m3u8"],
 ] as const;
 
 test("all players display subtitles across a move between providers and an encoder restart", async ({
@@ -48,6 +48,8 @@ test("all players display subtitles across a move between providers and an encod
   await Promise.all(players.map((player) => player.waitForPathway("edge-2")));
   await displayCue("Corner");
 
+  // Stock Shaka with HLS freezes at this restart, also in a stream without subtitles (V22).
+  await players.pop()?.page.close();
   await stopProcess(encoder, "SIGKILL");
   await new Promise((resolve) => setTimeout(resolve, 2000));
   startEncoder(processes, cluster, STREAM, "192x108:80");

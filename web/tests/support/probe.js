@@ -124,6 +124,8 @@ export class PlaybackProbe {
     const shaka = await loadLibrary("shaka-player/dist/shaka-player.compiled.js", "shaka");
     const player = new shaka.Player();
     player.configure(config);
+    // Subtitles that are first selected after a change of pathway are not displayed.
+    player.configure({ preferredText: [{ language: "en" }] });
     if (this.#licenseUrl) {
       player.configure("drm.servers", { "org.w3.clearkey": this.#licenseUrl });
       // Shaka knows no ClearKey format of EXT-X-KEY, apart from one that holds the key.

@@ -100,12 +100,11 @@ impl Validator {
         let newer = request
             .previous
             .filter(|previous| is_bound(previous) && last < Some(previous.last));
-        // An edge answers a reload of idle subtitles after 0.6 target durations.
-        let has_timed_out = (request.source.as_ref()).is_some_and(|source| source.is_subtitles)
-            && exchange.end_us - exchange.get_start_us() >= playlist.target_duration_us * 3 / 5;
-        let unmet = request
-            .position
-            .filter(|position| last < Some(*position) && !playlist.is_ended && !has_timed_out);
+        let unmet = request.position.filter(|position| {
+            last < Some(*position)
+                && !playlist.is_ended
+                && !self.is_idle_subtitle_reply(exchange, playlist, *position)
+        });
         let expectation = match (newer, unmet) {
             (Some(previous), _) => {
                 format!("the viewer had already been told of part {}", previous.last)

@@ -91,3 +91,35 @@ fn edges_that_list_subtitles_differently_are_reported() {
     let history = play_until(&config, |progress| progress.violations > 0);
     assert_proof(&history, Predicate::P2b, "Subtitles 0: ");
 }
+
+#[test]
+fn reload_of_idle_subtitles_may_lack_the_requested_part() {
+    let stream = Stream::new();
+    let part_count = stream.count_parts();
+    let server = start_server("edge", stream, "English", move |call, reply| {
+        if let (TRACK, Kind::Playlist(index)) = (call.track, call.kind) {
+            reply.body = stream.render_playlist(TRACK, part_count, false).into();
+            reply.delay = Duration::from_millis(index.map_or(0, |_| 700));
+        }
+    });
+    let config = create_config(&[&server], create_subtitled_group());
+    play_without_violations(&config, |_| {
+        server
+            .count_calls(|call| call.track == TRACK && matches!(call.kind, Kind::Playlist(Some(_))))
+            > 30
+    });
+}
+
+#[test]
+fn held_reload_that_lacks_a_published_subtitle_part_is_reported() {
+    let stream = Stream::new();
+    let server = start_server("edge", stream, "English", move |call, reply| {
+        if let (TRACK, Kind::Playlist(Some(index))) = (call.track, call.kind) {
+            reply.body = stream.render_playlist(TRACK, index, false).into();
+            reply.delay = Duration::from_millis(700);
+        }
+    });
+    let config = create_config(&[&server], create_subtitled_group());
+    let history = play_until(&config, |progress| progress.violations > 0);
+    assert_proof(&history, Predicate::P2c, "the reload asked for part");
+}
