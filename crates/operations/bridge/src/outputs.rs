@@ -96,7 +96,7 @@ fn plan_video_copy(video: &InputTrack) -> Result<Output> {
 fn plan_ladder(video: &InputTrack) -> Vec<Output> {
     let top_index = LADDER
         .iter()
-        .rposition(|&(height, _)| height >= video.height);
+        .rposition(|&(height, _)| height >= video.height & !1);
     let plan_rendition = |&(height, kbit_per_s): &(u32, u32)| {
         let height = height.min(video.height) & !1;
         Output {
@@ -138,7 +138,11 @@ fn plan_audio(
     let (treatment, codec_options) = match (container, &*audio.codec_name) {
         (Container::Flv, "aac") => ("copied", "-c copy -tag:a mp4a".into()),
         // Any frame in MPEG-TS can change the channels or the sample rate, which CMAF states only once.
-        _ => ("encoded as aac", format!("-c:a aac -b:a {kbit_per_s}k")),
+        // Browsers play samples back to back, so lost ones are replaced by silence to keep lip sync.
+        _ => (
+            "encoded as aac",
+            format!("-af aresample=async=1:min_hard_comp=0.01 -c:a aac -b:a {kbit_per_s}k"),
+        ),
     };
     Output {
         name,
@@ -165,6 +169,7 @@ mod tests {
             (2160, "1080p 720p 540p 360p 234p"),
             (720, "720p 540p 360p 234p"),
             (577, "576p 540p 360p 234p"),
+            (361, "360p 234p"),
             (96, "96p"),
         ] {
             let tracks =
