@@ -116,6 +116,8 @@ async fn archive_resumes_across_a_restart_of_the_encoder_and_equals_the_stream()
         let path = text.split('"').next().unwrap();
         assert!(directory.join(path).exists(), "{path}");
     }
+    let epoch = &manifest.split(r#"initialization=""#).nth(1).unwrap()[..16];
+    assert!(directory.join(epoch).join("en/s0.m4s").exists());
 
     fixture.run_command(&["stream", "delete", STREAM]).await;
     let recreated = ScriptedEncoder::with_run(&fixture, GATEWAY, "third");

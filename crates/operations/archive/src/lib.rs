@@ -178,10 +178,23 @@ impl Archiver<'_> {
         copier
             .copy_segments(&excerpt.stream, epoch, msns.clone())
             .await?;
-        match &mut self.archived {
-            Some(archived) => archived.append_excerpt(&excerpt)?,
-            None => self.archived = Some(excerpt),
+        let has_begun = |excerpt: &Excerpt, id| {
+            (excerpt.stream.tracks.get(usize::from(id)))
+                .is_some_and(|track| track.first_msn().is_some())
+        };
+        let new_text_tracks =
+            Vec::from_iter(excerpt.stream.definition.text_track_ids().filter(|&id| {
+                has_begun(&excerpt, id)
+                    && !(self.archived.as_ref()).is_some_and(|archived| has_begun(archived, id))
+            }));
+        let mut extended = self.archived.clone().unwrap_or_else(|| excerpt.clone());
+        extended.append_excerpt(&excerpt)?;
+        for id in new_text_tracks {
+            copier
+                .write_text_gaps(&extended.to_ended_stream(), id)
+                .await?;
         }
+        self.archived = Some(extended);
         Ok(Some(msns.end - msns.start))
     }
 

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use livetier_manifest::{MediaFile, MediaName};
 use livetier_subtitles::{render_chunk, render_section, render_webvtt_file};
 use livetier_timeline::{
-    Epoch, InitId, Segment, Stream, TextFormat, Track, TrackDefinition, TrackKind,
+    Epoch, InitId, Segment, Stream, TextFormat, Track, TrackDefinition, TrackId, TrackKind,
 };
 use tokio::{
     sync::Mutex,
@@ -83,6 +83,37 @@ impl<'a> MediaCopier<'a> {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Writes a segment without cues for each gap of the text track `id`. DASH declares no such gaps.
+    pub async fn write_text_gaps(&self, stream: &Stream, id: TrackId) -> Result<()> {
+        let (definition, track) = (
+            &stream.definition.tracks[usize::from(id)],
+            &stream.tracks[usize::from(id)],
+        );
+        let Some(format) = definition.get_text_format() else {
+            return Ok(());
+        };
+        let target = TrackOutput {
+            output: self.output,
+            epoch: stream.epoch,
+            definition,
+            track,
+        };
+        let write_gap = |gap: &Segment| {
+            let start_us = gap.header.decode_time_us.unwrap_or(gap.start_us) as i64;
+            let bytes = render_chunk(
+                format,
+                0,
+                &[],
+                start_us..start_us + i64::from(gap.duration_us),
+            );
+            target.write_file(MediaFile::Segment(gap.header.msn), false, bytes)
+        };
+        stream::iter(track.segments().iter().filter(|segment| segment.is_gap()))
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_SEGMENT_COUNT, write_gap)
+            .await
     }
 
     async fn copy_segment(&self, target: TrackOutput<'_>, segment: &Segment) -> Result<()> {
