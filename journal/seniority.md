@@ -113,10 +113,6 @@ BBR took 561 to 584 µs per viewer and second, and Reno 510 to 600. So viewers u
 
 ## Open
 
-- **Answering every shed viewer probably costs the oldest half.** It keeps stock players alive, at 28 µs a turn. At 80% the oldest half kept 74 to 76% playing. On the Xeon VM, single runs kept
-  95% with the first design and 95 and 90% with answers limited to 15%, against 84% with all answered. Those runs were noisy, and no controlled comparison exists. At about 67% of a core
-  (one seed, shortly before 8f806c4d) the oldest half kept 100%, the spare-edge case 100 and 96%, and both TLS surges 100%. Cheaper answers, or a limit by measured cost, are the next step.
-- **Cleartext surges fail,** also at 67% (69% kept playing), where the first design passed one lighter run. A viewer has four connections, and each needs its own late turns. The cause was not isolated.
-- **A failover that saturates the thread starves handshakes.** They get 2% of it, newest first, so the last viewers resume after 5 to 10 s. The share should be larger for a crowd that resumes.
+- `protection.md` continues this entry, with the comparison of both designs at equal load.
 - With 0.14 of a core for 1,100 or 1,500 viewers, even minimal turns do not fit, and the oldest stall (E1, E14).
 - No rendition is lowered on a full link.
