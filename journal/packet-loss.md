@@ -94,6 +94,8 @@ quinn carries the unchanged HTTP/2 on one stream. What it contributes is a conge
 | Repair data | Not built. It would remove the remaining 160 or 320 ms of retransmissions, but at 5% needs about 16% more bytes, and the limit is 10%. |
 
 The controller tolerates 15% of loss, so on a congested link it takes its streams' bitrate from flows that back off earlier. Live parts cannot be slowed in any case, and rewinds stay on TCP.
+With a token bucket on every link and no random loss, its drops caused the change to QUIC, and no viewer stalled. In single runs, lag p99 was 393 ms against TCP's 311 at 50 Mbit/s with a queue
+of 20 ms, and 647 against 565 at 30 Mbit/s with 10 ms. The busiest links of the latter dropped 1 to 3% of their packets, against under 1%. That is the cost of pacing above a link's rate.
 
 ## Retransmissions are sent twice
 

@@ -35,6 +35,7 @@ carry in real time. [Between tiers](../docs/relay.md#overload) has the details.
   and refusals lasted over 2 s beyond the overload. Joins now ignore the rewinds in that window, but still count against them.
 - **S36: a video that exceeded its link was always late,** and so preceded its own audio. Forgiving the lateness that a response would have had alone failed: 31 of 50
   large requests then started on a link that carried none in real time, instead of 2. A request with a sixteenth of the bitrate in service now counts as a join.
+  That must not apply to the disk, where a thin part costs a whole read: the goodput of `shield-overload-disk` fell from 237 to 139 Mbit/s.
 
 ## The bytes that a pause cannot hold back
 

@@ -141,7 +141,7 @@ impl Shield {
         } else {
             parts
         };
-        let mut schedule = Schedule::new(
+        let schedule = Schedule::new(
             caller,
             request,
             sizes,
@@ -152,14 +152,19 @@ impl Shield {
         let _queued_bytes = QueuedBytes(&self.queued_bytes, schedule.length as i64);
         let connection =
             (self.connections).get_or_create(caller.connection_id, || ConnectionQueue::new(caller));
-        connection.promote_thin_request(&mut schedule);
+        // A thin part costs the disk as much as any other, so only the connection promotes it.
+        let mut connection_schedule = schedule.clone();
+        connection.promote_thin_request(&mut connection_schedule);
         // This comes first, so that a refusal costs little.
         let deadline_for_miss = schedule.queue_deadline - FETCH_ALLOWANCE;
         let turn_deadline = match self.relay.find_fill(request.key) {
             Some(_) => schedule.queue_deadline,
             None => deadline_for_miss,
         };
-        if !connection.wait_for_turn(&schedule, turn_deadline).await {
+        if !connection
+            .wait_for_turn(&connection_schedule, turn_deadline)
+            .await
+        {
             return Err(FetchError::OVERLOADED);
         }
         let mut permit = None;
@@ -190,7 +195,9 @@ impl Shield {
             });
         let mut body = open_fills(fills, deadline).await?;
         body.following_headers = sizes[1..].iter().map(Into::into).collect();
-        let chunks = connection.start_response(&schedule, body.chunks).await;
+        let chunks = connection
+            .start_response(&connection_schedule, body.chunks)
+            .await;
         body.chunks = chunks.ok_or(FetchError::OVERLOADED)?;
         Ok(body)
     }
