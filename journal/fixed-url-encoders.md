@@ -84,7 +84,7 @@ pending sections and remembered refusals. It ignored the `mfhd` numbers, and jud
 
 The checker no longer exempts seeds. If a seed fails, it finds the first request that a gateway has taken for another run's, and
 must prove it to be one of the [listed sequences](../docs/encoders.md#sequences-that-cannot-be-told-apart) from the arrivals alone. It then
-drops that one upload, which changes nothing before it, and the seed must pass. About 1.3% of the seeds need that.
+drops that upload, which changes nothing before it, and repeats this until the seed passes or a confusion has no proof. A lost sample is never exempt. About 1.3% of the seeds need that.
 
 | Stage | Seeds | New | Failed in properties 1 to 3 |
 |---|---|---|---|
@@ -97,9 +97,24 @@ drops that one upload, which changes nothing before it, and the seed must pass. 
 | Contests with waiting requests; earliest of two first requests | 4,000 | Yes | 10 |
 | A late section is matched to the requests that wait for it | 12,000 | Yes | 21 |
 | A section that two encoders may own stays refused | 8,000 | Yes | 11 |
+| Late media does not show that a run continues; a wider proof for a first request | 10,000 | Yes | 9 |
 
 So the target of none is missed. From the fifth stage on, each round fixed half or more of its own seeds, and the next batch had
 as many of other kinds. None lost a confirmed sample. Most need an encoder whose section is missing while another run starts.
+
+These seeds still failed before a review by a model made the proofs stricter:
+
+| Cause | Seeds |
+|---|---|
+| A burst or a late retry of one run is taken for a burst of a run that has just started | 505272, 506219, 508010 |
+| An encoder without a section is in step with another, or takes a section that is in doubt | 501920, 503867, 507914, 604973, 701107, 701216, 705256 |
+| An MPD identifies the wrong one of several runs in step after a restart of the gateway | 707419 |
+| A long request's track joins the previous run | 602737 |
+| The planner misses a copy on a second gateway, after a lost disk or a recovery (G75) | 502743, 708321 |
+| Not analysed | 706343 |
+
+Properties 4 to 6 failed in 66 of 4,000 new seeds at the seventh stage: 11 with one encoder, 30 with one encoder on two gateways, mostly
+a hole that the other source could have filled, and 25 with two encoders.
 
 Wrong guesses:
 
@@ -107,7 +122,7 @@ Wrong guesses:
   applies only if the request is on time for another sender.
 - **That time spent waiting shows a silence.** A candidate expired while its own requests waited behind the one being decided.
 - **That the module would shrink.** The candidate sets are short. Most lines decide when an unused section is a restart, a change or
-  a copy, and which tracks form a run. It grew from 2,160 to about 2,900 lines.
+  a copy, and which tracks form a run. It grew from 2,160 to about 3,000 lines.
 
 Not tried: a source identifier that two gateways derive from the media, so that one encoder on both is one source. A gateway that
 misses a run's first segment could not derive it, and two starts of one test pattern would share it.

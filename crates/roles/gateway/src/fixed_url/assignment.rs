@@ -94,7 +94,22 @@ impl<'a> Evidence<'a> {
         if is_overtaken && fit.sender.run.is_some() {
             return self.wait_for_rivals(UNSEEN_ENCODER);
         }
-        let is_doubtful = fit.is_early && !(others.is_empty() && sections.is_empty());
+        // A burst that has passed a running encoder stays in doubt until it ends.
+        let is_passing = fit.delay_us < -JITTER_US
+            && fit.sender.refused_since_us.is_some()
+            && (self.fits.iter()).any(|other| {
+                other.id != fit.id && other.is_possible() && other.sender.run.is_some()
+            });
+        let has_pending_rival = (self.fits.iter()).any(|other| {
+            other.id != fit.id
+                && other.sender.is_pending()
+                && other.is_lacking()
+                && !other.is_expired
+        });
+        let is_doubtful = is_passing
+            || has_pending_rival
+            || (fit.is_early && !(others.is_empty() && sections.is_empty()))
+            || (fit.relation == Relation::Fills && !others.is_empty());
         if (fit.sender.is_pending() && fit.sender.is_disputed)
             || !fit.is_punctual() && (has_unseen_rival || is_taken || is_overtaken || is_doubtful)
         {

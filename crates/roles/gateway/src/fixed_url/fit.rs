@@ -197,7 +197,11 @@ impl<'a> Fit<'a> {
             {
                 Numbering::Contradictory
             }
-            _ => timeline.compare_numbers(&position),
+            // Only the first fragment of each refused request is known, which predicts little.
+            _ => match timeline.compare_numbers(&position) {
+                Numbering::Irregular if sender.section.is_none() => Numbering::Consistent,
+                numbering => numbering,
+            },
         };
         // After a restart without the origins, the gateway does not know for how long it was down.
         let has_clock = sender.is_observed || is_synchronized;

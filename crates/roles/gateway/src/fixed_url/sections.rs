@@ -105,15 +105,25 @@ impl Evidence<'_> {
         });
         let refuse_all =
             || Decision::Refuse(sections.iter().map(|(id, _)| *id).chain([fit.id]).collect());
-        let has_other_encoder = fit.is_punctual()
-            && self.others.iter().any(|other| {
-                other.is_waiting
-                    && other.candidates.contains(&id)
-                    && other
-                        .get_arrival()
-                        .measure_delay_us(self.request.get_arrival())
-                        < -JITTER_US
-            });
+        let waiting = self
+            .others
+            .iter()
+            .filter(|other| other.is_waiting && !other.is_repetition);
+        let has_contest = waiting.clone().any(|first| {
+            waiting
+                .clone()
+                .any(|second| first.get_position().contests(&second.get_position()))
+        });
+        let has_other_encoder = has_contest
+            || fit.is_punctual()
+                && self.others.iter().any(|other| {
+                    other.is_waiting
+                        && other.candidates.contains(&id)
+                        && other
+                            .get_arrival()
+                            .measure_delay_us(self.request.get_arrival())
+                            < -JITTER_US
+                });
         // The segment can be the last before a restart, unless the run's other tracks go on.
         let may_be_last = sender.run.is_some_and(|run| {
             (state.is_run_replaced(run, section)
@@ -139,6 +149,12 @@ impl Evidence<'_> {
             _ if sender.section.is_none() => claim,
             Relation::Fills => self.refuse(&[fit], sections),
             _ if has_other_encoder => refuse_all(),
+            _ if !fit.is_punctual()
+                && self.request.estimate_age_us() > 0
+                && self.starts_with(section) =>
+            {
+                self.refuse(&[fit], sections)
+            }
             Relation::Skips
                 if !fit.is_punctual()
                     || (fit.position.has_epoch_time() && sender.refused_since_us.is_none()) =>
@@ -206,7 +222,8 @@ impl Evidence<'_> {
         } else if may_be_mixed && state.now_us < request.arrived_us + state.get_wait_us() {
             Decision::Wait
         } else if (sections.len() == 1 && self.has_rival_claimant((id, section)))
-            || (measure_delay_us(section) < -JITTER_US && self.has_unseen_rival(None))
+            || ((measure_delay_us(section) < -JITTER_US || request.estimate_age_us() > 0)
+                && self.has_unseen_rival(None))
         {
             self.wait_for_rivals(UNSEEN_ENCODER)
         } else if measure_delay_us(section) < -JITTER_US {

@@ -67,6 +67,8 @@ pub(super) struct Sender {
     pub opened_us: i64,
     /// When the latest request arrived that it has sent, or may have sent.
     pub sent_us: i64,
+    /// When the media of that request was due, which is earlier if it was late.
+    pub due_us: i64,
     /// For how long other senders of the track have been sending since then.
     pub idle_us: i64,
     /// Since when its requests have been refused without a second copy of any.
@@ -167,6 +169,7 @@ impl State {
         }
         let sender = self.get_sender_mut(id);
         sender.sent_us = sender.sent_us.max(time_us);
+        sender.due_us = sender.due_us.max(time_us - (delay_us - JITTER_US).max(0));
         (sender.idle_us, sender.is_stopped) = (sender.idle_us.min(age_us), false);
     }
 
@@ -174,7 +177,7 @@ impl State {
     /// `time_us`.
     pub fn has_run_continued(&self, run: Id, track: &str, time_us: i64) -> bool {
         let mut senders = self.list_run_tracks(run);
-        senders.any(|sender| sender.track != track && sender.sent_us > time_us + JITTER_US)
+        senders.any(|sender| sender.track != track && sender.due_us > time_us + JITTER_US)
     }
 
     /// Whether a later section for another track of `run` arrived about when that of `sender` did.

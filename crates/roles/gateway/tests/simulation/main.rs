@@ -148,10 +148,18 @@ fn run_seed(
                         ..coverage
                     });
                 }
-                Err(violation) if has_run_names => return Err(violation),
+                // No ambiguity excuses a lost sample.
+                Err(violation)
+                    if has_run_names
+                        || ["1: confirmed", "1: removed"]
+                            .iter()
+                            .any(|kind| violation.kind.starts_with(kind)) =>
+                {
+                    return Err(violation);
+                }
                 Err(violation) => violation,
             };
-            // Only the request that no gateway can assign is exempt: the seed must pass without it.
+            // Only uploads that no gateway can assign are exempt. Each round proves and drops one.
             match prove_first_confusion(&scenario, &history) {
                 Ok(Some(proof)) => scenario.drop_upload(proof.upload, proof.sequence),
                 Ok(None) => return Err(violation),

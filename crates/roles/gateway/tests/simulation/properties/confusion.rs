@@ -4,8 +4,9 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use livetier_cmaf::{Fragment, InitSection};
+use livetier_gateway::core::FailureReason;
 
-use super::input::{Input, Receipt};
+use super::input::{Input, MAX_WAIT_US, Receipt};
 use crate::{
     encoder::{Content, Run},
     history::{History, RecordedPart},
@@ -97,32 +98,34 @@ pub fn prove_first_confusion(
             }
         }
     }
-    let Some((request, sender, rivals, owner)) = confusions
-        .into_iter()
-        .min_by_key(|(request, ..)| request.time_us)
-    else {
+    confusions.sort_by_key(|(request, ..)| (request.time_us, request.upload));
+    confusions.dedup_by_key(|(request, ..)| request.upload);
+    let Some((first, _, first_rivals, _)) = confusions.first() else {
         return Ok(None);
     };
-    let mut proofs = rivals.iter().filter_map(|&run| {
-        let rival = create_sender(run, sender.track, sender.gateway);
-        sender.prove_confusion(request, rival)
-    });
-    // The request that began the source can be the one that is not its run's.
-    let prove_for_owner = || {
-        let (id, time_us) = owner?;
-        let [owner, rival] =
-            [id.run, request.first.run].map(|run| create_sender(run, id.track, sender.gateway));
-        owner.prove_confusion(owner.find_request(id, time_us), rival)
-    };
-    (proofs.next())
-        .or_else(prove_for_owner)
-        .or_else(|| {
+    // A request waits, so one that arrives a little later can be the cause of its confusion.
+    let mut earliest =
+        (confusions.iter()).filter(|(request, ..)| request.time_us <= first.time_us + MAX_WAIT_US);
+    let proof = earliest.find_map(|&(request, sender, ref rivals, owner)| {
+        let mut proofs = rivals.iter().filter_map(|&run| {
+            sender.prove_confusion(request, create_sender(run, sender.track, sender.gateway))
+        });
+        // The request that began the source can be the one that is not its run's.
+        let prove_for_owner = || {
+            let (id, time_us) = owner?;
+            let [owner, rival] =
+                [id.run, request.first.run].map(|run| create_sender(run, id.track, sender.gateway));
+            owner.prove_confusion(owner.find_request(id, time_us), rival)
+        };
+        (proofs.next().or_else(prove_for_owner)).or_else(|| {
             sender
                 .prove_repeated_start(request)
                 .filter(|_| rivals.is_empty())
         })
+    });
+    proof
         .map(Some)
-        .ok_or_else(|| format!("{request:?} is taken for one of the runs {rivals:?}"))
+        .ok_or_else(|| format!("{first:?} is taken for one of the runs {first_rivals:?}"))
 }
 
 impl Sender<'_> {
@@ -150,11 +153,25 @@ impl Sender<'_> {
         let media = rival
             .list_kept_requests(section.time_us - JITTER_US..=decided_us, time_us)
             .next();
-        if media.is_none() && (section_us.is_none() || !has_manifest) {
+        // Only a section that follows the sender's media can be taken for a change.
+        let own_us = (self.list_kept_sections(..section.time_us, time_us))
+            .map(|(_, own)| own.time_us)
+            .max();
+        let is_change = own_us.is_some_and(|own_us| {
+            self.list_kept_requests(own_us..=section.time_us, 0)
+                .next()
+                .is_some()
+        });
+        if media.is_none() && (section_us.is_none() || (is_change && !has_manifest)) {
             let sequence = "a section without media";
             return Some(Proof { upload, sequence });
         }
-        if sent_us.is_none() && is_missing(time_us) {
+        // The rival's section arrives just as a starting encoder's would, and none of its media before.
+        let is_start = request.first.index == 0
+            && (time_us - wait_us - target_us..time_us + JITTER_US).contains(&section.time_us)
+            && !(rival.list_kept_requests(section.time_us..time_us, time_us))
+                .any(|own| own.first.index == 0);
+        if (sent_us.is_none() && is_missing(time_us)) || (section_us.is_none() && is_start) {
             return create_proof("media without its section");
         }
         if sent_us? + 3 * target_us < time_us + wait_us && is_missing(time_us + JITTER_US) {
@@ -177,7 +194,10 @@ impl Sender<'_> {
         let sections = runs.flat_map(|run| {
             Self { run, ..self }.list_kept_sections(..=request.time_us + JITTER_US, 0)
         });
-        (sections.count() > 1).then_some(Proof {
+        let mut copies = self.list_requests().filter(|copy| copy.first.index == 0);
+        let first_us = copies.next()?.time_us;
+        let mut sections = sections.filter(|(_, section)| section.time_us > first_us);
+        (request.first.index == 0 && sections.next().is_some()).then_some(Proof {
             upload: request.upload,
             sequence: "a repeated start",
         })
@@ -191,7 +211,14 @@ impl Sender<'_> {
         });
         let uploads = Vec::from_iter(arrivals.map(|arrival| arrival.upload));
         let is_refused = |request: &Request| {
-            (self.history.replies.get(&request.upload)).is_some_and(|reply| reply.result.is_err())
+            (self.history.replies.get(&request.upload))
+                .and_then(|reply| reply.result.as_ref().err())
+                .is_some_and(|failure| {
+                    matches!(
+                        failure.reason,
+                        FailureReason::AmbiguousRun | FailureReason::MissingInit
+                    )
+                })
         };
         (self
             .list_requests()

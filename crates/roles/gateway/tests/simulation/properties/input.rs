@@ -28,7 +28,7 @@ const MIN_SILENCE_US: i64 = 4 * SECOND_US;
 const IDLE_US: i64 = 6 * SECOND_US;
 
 /// A request without a run name waits for at most this long for another run to show itself.
-const MAX_WAIT_US: i64 = 7 * SECOND_US;
+pub const MAX_WAIT_US: i64 = 7 * SECOND_US;
 
 pub struct Input<'a> {
     scenario: &'a Scenario,
@@ -328,10 +328,11 @@ impl<'a> Input<'a> {
         let reason = receipt.refusal.map(|(reason, _)| reason);
         // A request that waits for its run gets no reply from a gateway that crashes, and misses an end.
         let is_refused = match reason {
-            Some(reason) => matches!(
-                reason,
-                FailureReason::AmbiguousRun | FailureReason::StreamEnded
-            ),
+            Some(FailureReason::StreamEnded) => self.scenario.faults.iter().any(|fault| {
+                fault.kind == FaultKind::Operation(OperationKind::End)
+                    && fault.interval_us.start <= receipt.time_us + MAX_WAIT_US
+            }),
+            Some(reason) => reason == FailureReason::AmbiguousRun,
             None => {
                 receipt.confirmed_at_us.is_none()
                     && self.has_crash(
@@ -402,9 +403,10 @@ impl<'a> Input<'a> {
                 + run.settings.capture_us.start * i64::from(!run.settings.is_locked)
         };
         let is_in_step = (get_zero_us(run) - get_zero_us(other)).abs() <= MAX_REORDERING_US * 2
-            && other.settings.encoder != run.settings.encoder;
-        let is_unused =
-            other_us + MAX_WAIT_US >= own_us && !later.any(|later| later.confirmed_at_us.is_some());
+            && other.settings.encoder != run.settings.encoder
+            && (run.settings.is_locked || !run.settings.has_manifest);
+        let is_unused = (own_us - MAX_WAIT_US..=own_us + 30 * SECOND_US).contains(&other_us)
+            && !later.any(|later| later.confirmed_at_us.is_some());
         run.tracks[track_index].section != other.tracks[track_index].section
             && (is_in_step || is_unused)
     }

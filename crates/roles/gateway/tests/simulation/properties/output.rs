@@ -45,8 +45,8 @@ pub struct Output {
     pub is_lost: SampleTable<bool>,
     /// Whether a recording has the sample at the end, or has had it for the whole window.
     pub is_retrievable: SampleTable<bool>,
-    /// By run and track.
-    sources: BTreeMap<(usize, usize), BTreeSet<String>>,
+    /// By run, track and index.
+    sources: BTreeMap<(usize, usize, usize), BTreeSet<String>>,
 }
 
 #[derive(Clone, Copy)]
@@ -113,10 +113,15 @@ impl Output {
                 output.is_retrievable[id] = true;
             }
         }
-        for sample in repeated {
+        for sample in &repeated {
+            let count = 1 + repeated
+                .iter()
+                .filter(|other| other.id == sample.id)
+                .count();
             expect!(
                 decoder,
-                output.has_unrelated_sources(sample.id),
+                (output.get_unrelated_sources(sample.id))
+                    .is_some_and(|sources| count <= sources.len()),
                 "3: published twice",
                 "{sample:?}"
             );
@@ -124,16 +129,27 @@ impl Output {
         Ok((output, decoder.violation))
     }
 
-    /// Whether the random planner has had several sources of the track of `id`. Two gateways, or one that
-    /// has lost its disk, make them of a run without a name. Only the real planner knows them for one
-    /// run. To the log they equal two encoders with one test pattern, which may follow each other.
-    pub fn has_unrelated_sources(&self, id: SampleId) -> bool {
-        (self.sources.get(&(id.run, id.track))).is_some_and(|sources| sources.len() > 1)
+    /// Returns the sources that have the sample `id`, if a run can be in several that only the real planner
+    /// knows for one. Two gateways, or one that has lost its disk, make them of a run without a name. To
+    /// the log they equal two encoders with one test pattern, which may follow each other.
+    pub fn get_unrelated_sources(&self, id: SampleId) -> Option<&BTreeSet<String>> {
+        self.sources.get(&(id.run, id.track, id.index))
     }
 
     fn record_source(&mut self, scenario: &Scenario, id: SampleId, source: &str) {
-        if scenario.has_random_planner && !scenario.has_run_names {
-            (self.sources.entry((id.run, id.track)).or_default()).insert(source.into());
+        let mut gateways = scenario.runs[id.run].settings.gateways.iter();
+        let may_split = gateways.len() > 1
+            || gateways.any(|&gateway| {
+                scenario
+                    .list_crashes(gateway)
+                    .any(|crash| crash.1.is_some())
+            });
+        if scenario.has_random_planner && !scenario.has_run_names && may_split {
+            (self
+                .sources
+                .entry((id.run, id.track, id.index))
+                .or_default())
+            .insert(source.into());
         }
     }
 }

@@ -78,7 +78,18 @@ impl Checker<'_> {
     pub(super) fn check_order(&self) -> Verdict {
         for samples in &self.output.tracks {
             let mut newest = std::collections::BTreeMap::new();
+            let mut newest_by_source = std::collections::BTreeMap::new();
             for sample in samples {
+                let sources = self.output.get_unrelated_sources(sample.id);
+                if let Some(sources) = sources.filter(|sources| sources.len() == 1) {
+                    let previous = newest_by_source
+                        .insert((sample.id.run, sample.id.track, sources), sample.id.index);
+                    require!(
+                        previous < Some(sample.id.index),
+                        "3: out of order",
+                        "{sample:?} follows index {previous:?} of its source"
+                    );
+                }
                 let previous = newest.insert((sample.id.run, sample.id.track), sample.id);
                 require!(
                     previous.is_none_or(|previous| {
@@ -99,7 +110,11 @@ impl Checker<'_> {
     fn may_be_reordered(&self, previous: SampleId, id: SampleId) -> bool {
         let get_source =
             |id| (self.output.append_index[id]).map(|index| &self.history.appends[index].source);
-        self.output.has_unrelated_sources(id)
+        (self
+            .output
+            .get_unrelated_sources(previous)
+            .zip(self.output.get_unrelated_sources(id)))
+        .is_some_and(|(earlier, later)| earlier.len() > 1 || earlier != later)
             || (self.scenario.has_random_planner
                 && self.scenario.reuses_run_names
                 && get_source(previous) != get_source(id))
