@@ -98,6 +98,7 @@ drops that upload, which changes nothing before it, and repeats this until the s
 | A late section is matched to the requests that wait for it | 12,000 | Yes | 21 |
 | A section that two encoders may own stays refused | 8,000 | Yes | 11 |
 | Late media does not show that a run continues; a wider proof for a first request | 10,000 | Yes | 9 |
+| Commit 3f64ada1, with the stricter proofs, from 900,000 | 5,000 | Yes | **10** |
 
 So the target of none is missed. From the fifth stage on, each round fixed half or more of its own seeds, and the next batch had
 as many of other kinds. None lost a confirmed sample. Most need an encoder whose section is missing while another run starts.
@@ -112,6 +113,9 @@ These seeds still failed before a review by a model made the proofs stricter:
 | A long request's track joins the previous run | 602737 |
 | The planner misses a copy on a second gateway, after a lost disk or a recovery (G75) | 502743, 708321 |
 | Not analysed | 706343 |
+
+The last ten are not analysed. A request is taken for another run's in 900301, 902764, 904281, 904559, 904610, 904755 and 904807.
+Locked encoders are out of order with the random planner in 900507, 902483 and 904845.
 
 Properties 4 to 6 failed in 66 of 4,000 new seeds at the seventh stage: 11 with one encoder, 30 with one encoder on two gateways, mostly
 a hole that the other source could have filled, and 25 with two encoders.
