@@ -20,6 +20,8 @@ A trace of every turn showed these causes.
 ## Options
 
 The simulation's costs were fitted to the trace first. A turn had been a third of its real cost, and it had no quota pauses and no other threads.
+The source is a traced run of `edge-half-cpu` on the Xeon VM: 59 µs for a mean turn of 95 KB, 229 for 450 KB of bulk, 26 for a late turn, and 200 for a ClientHello.
+The other threads' 3% is an estimate.
 Its figures are the mean stalled viewers over 12 seeds, with 6% of noise in the speed. The case is half CPU at 86%, whose oldest half has 430 viewers.
 
 | Design, with 10% of slow links | Stalled |

@@ -42,10 +42,19 @@ fn use_whole_segments(mut setup: Setup) -> Setup {
     setup
 }
 
-/// Simulates `setup` with every seed, and checks the promises and then `check_outcome`.
+/// Simulates `setup` with every seed and each kind of slowdown, and checks the promises and then
+/// `check_outcome`.
 fn check_setup(setup: &Setup, check_outcome: impl Fn(&Outcome)) {
-    for seed in SEEDS {
-        let outcome = simulate(setup, seed);
+    let has_slowdown = setup.speeds.iter().any(|&(_, speed)| speed > 0.0);
+    let runs = SEEDS.flat_map(|seed| [(seed, false), (seed, true)]);
+    for (seed, has_quota) in runs.filter(|&(_, has_quota)| has_slowdown || !has_quota) {
+        let outcome = simulate(
+            &Setup {
+                has_quota,
+                ..setup.clone()
+            },
+            seed,
+        );
         let counts = outcome.groups.iter().map(|players| {
             let count = |predicate: fn(&&Player) -> bool| players.iter().filter(predicate).count();
             (
@@ -54,7 +63,7 @@ fn check_setup(setup: &Setup, check_outcome: impl Fn(&Outcome)) {
             )
         });
         println!(
-            "seed={seed}: (stalled, refused)={:?}, shed_count={}, admitted_counts={:?}",
+            "seed={seed}, has_quota={has_quota}: (stalled, refused)={:?}, shed_count={}, admitted_counts={:?}",
             Vec::from_iter(counts),
             outcome.shed_count,
             outcome.admitted_counts

@@ -26,7 +26,7 @@ const HANDSHAKE_COST_S: f64 = 180e-6;
 const BYTE_COST_S: f64 = 0.33e-9;
 /// The threads that receive the parts share the processor.
 const PUBLICATION_COST_S: f64 = 2.7e-3;
-/// A processor with a lower speed runs for that share of each such period, as under a CPU quota.
+/// Under a CPU quota, the processor runs for the share of each such period that its speed gives.
 const QUOTA_PERIOD_S: f64 = 0.05;
 /// The bytes per part interval of each rendition, repeated in the proportion of its viewers.
 const PART_LENGTHS: [usize; 10] = [
@@ -64,6 +64,8 @@ pub struct Setup {
     pub duration_s: f64,
     /// The periods in which the processor has another speed than 1. At 0, it is paused.
     pub speeds: Vec<(Range<f64>, f64)>,
+    /// A lower speed comes from a CPU quota, and is not uniform.
+    pub has_quota: bool,
     pub link_bytes_per_s: Option<f64>,
     pub is_link_rate_known: bool,
     pub has_spare_server: bool,
@@ -287,10 +289,8 @@ impl World<'_> {
                 self.scheduler.schedule_input(index, now);
             }
             Event::Response(index, response) => {
-                let has_slow_link = self.clients[index].has_slow_link;
                 let player = &mut self.clients[index].player;
                 if matches!(response, Response::Playlist(_))
-                    && !has_slow_link
                     && player.profile != Profile::WholeSegments
                     && player.known_count > 0
                     && !player.is_retrying
@@ -552,6 +552,7 @@ impl World<'_> {
         let running_s = COST_SCALE * cost_s / self.speed_factor;
         let paused_s = match speeds.find(|(period, _)| period.contains(&time_s)) {
             Some((period, 0.0)) => period.end - time_s,
+            Some((_, speed)) if !self.setup.has_quota => running_s * (1.0 / speed - 1.0),
             Some((_, speed)) => {
                 self.used_quota += running_s / (speed * QUOTA_PERIOD_S);
                 let pause_count = self.used_quota.floor();
