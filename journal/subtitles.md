@@ -53,6 +53,12 @@ a segment would no longer have its parts' content, and the schedule would exist 
 An added track gets the earlier segments too. The first version filled them from the current run's cues by decode time, so after a
 restart that brought the first subtitles, they appeared on the previous run's video. The segments before the current writer's now have no sender.
 
+## After an outage of the origins
+
+The two spools first drained independently. In 3 of 14 trials the video won, and confirmed cues were delayed or, beyond 30 s, dropped.
+A longer wait in the state machine would not help a sparse sender, which states no progress. So an append of media that is over 1 s
+old waits for the older uploads of its stream's outbox, unless that has a fault of its own.
+
 ## The cost without subtitles
 
 An edge served 600 viewers of the reference stream at `--size-scale 0.02`, in a development build on three shared cores. Its CPU time in 10 s,

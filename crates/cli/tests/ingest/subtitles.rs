@@ -284,3 +284,38 @@ async fn direct_writer_posts_cues_and_learns_why_others_are_refused() {
         ["Cue at 0 s", "Cue at 2 s"]
     );
 }
+
+#[tokio::test]
+async fn spooled_video_does_not_pass_the_subtitles_that_arrived_before_it() {
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
+    let encoder = ScriptedEncoder::with_run(&fixture, GATEWAY, "first");
+    let send_file =
+        async |text: &str| assert_eq!(encoder.send_file("english.vtt", text.into()).await.0, 200);
+    send_file("WEBVTT").await;
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..2).await;
+    fixture.wait_for_position(STREAM, (1, 6)).await;
+    let origins = ["origin-1", "origin-2", "origin-3"];
+    for name in origins {
+        fixture.kill_node(name).await.unwrap();
+    }
+    // These take far longer to upload than the video.
+    for _ in 0..300 {
+        send_file("WEBVTT").await;
+    }
+    send_file("WEBVTT\n\n00:13.000 --> 00:14.000\nPunctual\n").await;
+    encoder.send_segments(ALL_TRACKS, 2..8).await;
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    // A restart makes the gateway form its requests from the whole spool.
+    fixture.kill_node(GATEWAY).await.unwrap();
+    for name in origins {
+        fixture.start_node(name).unwrap();
+    }
+    fixture.restart_node(GATEWAY).await;
+    fixture.wait_for_position(STREAM, (7, 6)).await;
+    end_stream(&fixture).await;
+    assert_eq!(
+        download_cues(&fixture, "english").await,
+        ["13000-14000 Punctual"]
+    );
+}

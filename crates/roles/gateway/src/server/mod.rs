@@ -1,5 +1,6 @@
 //! Runs the core of each stream on real sockets, files and clocks.
 
+mod backlog_order;
 mod body;
 mod clock;
 mod directory;

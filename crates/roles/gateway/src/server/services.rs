@@ -9,7 +9,7 @@ use livetier_sequencer::sources::{AppendRequest, SourceSettings, SourceStatus};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{clock::Clock, health::Health, text::Upload};
+use super::{backlog_order::BacklogOrder, clock::Clock, health::Health, text::Upload};
 use crate::core::{CallError, FailureReason, Settings, Usage};
 
 const RECONFIGURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +18,7 @@ pub(crate) struct Services {
     pub context: NodeContext,
     pub health: Health,
     pub clock: Clock,
+    pub backlog_order: BacklogOrder,
     client: IngestClient,
     process_id: u64,
     totals: Mutex<Share>,
@@ -45,6 +46,7 @@ impl Services {
             )?,
             process_id: rand::random(),
             totals: Mutex::default(),
+            backlog_order: BacklogOrder::default(),
         })
     }
 
@@ -92,7 +94,16 @@ impl Services {
         request: &AppendRequest,
         bodies: &[Bytes],
     ) -> Result<SourceStatus, CallError> {
-        let result = self.client.append_source(request, bodies).await;
+        let result = match self
+            .backlog_order
+            .wait_for_outbox(request, &self.clock)
+            .await
+        {
+            true => self.client.append_source(request, bodies).await,
+            false => Err(IngestError::Unavailable(
+                "earlier subtitles or events are still in the spool".into(),
+            )),
+        };
         result.map_err(|error| {
             let (reason, kind) = match error {
                 IngestError::Rejected { status: 401, .. } => {

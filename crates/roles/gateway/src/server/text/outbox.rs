@@ -238,6 +238,7 @@ impl Outbox {
                 );
                 (self.services.health)
                     .report_failure(&self.stream, &FailureReason::Storage.with_message(message));
+                self.set_oldest_arrival(None);
                 tokio::time::sleep(READ_RETRY_INTERVAL).await;
                 continue;
             }
@@ -256,10 +257,18 @@ impl Outbox {
             let backlog = &mut self.state.lock().backlog;
             backlog.remove(&number);
             next_number = backlog.keys().next().copied();
+            if next_number.is_none() {
+                self.set_oldest_arrival(None);
+            }
         }
     }
 
+    fn set_oldest_arrival(&self, arrived_at_us: Option<i64>) {
+        (self.services.backlog_order).set_oldest_arrival(&self.stream, arrived_at_us);
+    }
+
     async fn repeat_upload(&self, mut stored: StoredUpload) -> Result<(), Failure> {
+        self.set_oldest_arrival(Some(stored.received_at_us));
         loop {
             let age_us = match &mut stored.upload {
                 Upload::Text(upload) => &mut upload.age_us,
@@ -281,7 +290,12 @@ impl Outbox {
                 status: 400 | 413,
                 message,
             }) => Some(Err(FailureReason::Incompatible.with_message(message))),
-            Err(_) => None,
+            Err(IngestError::Unavailable(_)) => None,
+            // The origins answer, so they may still take the media.
+            Err(_) => {
+                self.set_oldest_arrival(None);
+                None
+            }
         }
     }
 
