@@ -61,7 +61,7 @@ have committed entries that B never saw, and A's disk may be from before them. T
 history without those entries, so no rule on their states is safe, with one exception: B has led without a
 break since before A stopped, as every quorum includes the leader. But B cannot know that A and C did not elect
 C meanwhile, short of a lease on clocks, which a paused VM breaks. A marker of clean shutdown is restored with the old disk.
-So the wait stays, except where [a position in tmpfs](c8-restart-beside-a-lost-origin.md), added later, proves the disk.
+So the wait stays, except where [a position in tmpfs](bugs/c8-restart-beside-a-lost-origin.md), added later, proves the disk.
 
 **The quorum always includes the leader.** Otherwise a follower confirms an entry and loses its disk,
 the other follower reports before it receives the entry, and the leader commits on both confirmations

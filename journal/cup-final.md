@@ -1,7 +1,7 @@
 # The cup final on real machines
 
 **Problem.** Run 3 million players against 131 nodes, each on its own machine, through every fault. We
-could afford the whole event twice. Both runs failed their targets; `docs/cup-final.md` has their
+could afford the whole event twice. Both runs failed their targets; [another entry](cup-final-before-0.2.0.md) has their
 figures. [The second series](#the-second-series) fixed the causes at a tenth of the size. Every row is one run, and several things changed between rows, so no row isolates one change.
 
 | Run | Commit | Players | On time | Without a stall | Verdict |
@@ -148,3 +148,31 @@ base. That gave 12,760 false reports of parts named too early; the row is judged
 Its power cut and partition came 8 s late. It was also the only run whose gates included the rewinders. We took
 them out again, because the surge is a real overload and rewinds are shed by design. From tenth 3 to 4 the fleet
 went from 92 machines to 66 larger ones, since a single starved thread voids a run.
+
+## The collapse of the third whole run
+
+**Problem.** The whole event collapsed at the provider's loss. Each machine's network was one user-space thread, which stayed over 90% busy while
+an edge's requests fell from 400,000 to 80,000 a second. The edge's own threads were 30% busy. Up to 100 players share a packet, but only while
+they are in step. After a timeout, or the fallback to whole segments, each sends its own. Real players share nothing, so that amplification is the fleet's.
+In Europe the edges' probes also waited in the full tunnel, and each edge refused about 20,000 reloads a second as stale.
+
+To reproduce it, 5,000 players on 12 threads played from 4 edges, of which 2 were killed. Each survivor had an `htb` class for both directions, with 21,000
+bytes of overhead for each packet. That link all but stopped for 2.5 s after the loss. Each figure is one run, near the tipping point.
+
+| Fleet | Packets/s before the loss | At 330 Mbit/s | At 270 Mbit/s, players who fell back to segments |
+|---|---|---|---|
+| A phase of steering polls for each 4,096 slots, on a 500 ms grid | 450 to 530 | Never recovered | 80% |
+| **One phase for each edge and thread, once a second** | 370 to 480 | Recovered after 8 s | 4% |
+| That, and Nagle's algorithm (`experiments/fleet-nagle.patch`) | 380 to 480 | Recovered after 7 s | 95% |
+
+Nagle's algorithm halved the median lag on a link that was only just full, and we expected it to end the collapse. But it adds up to a round trip to each
+request, and a player that loads one part at a time stalls once a request takes 333 ms. It was preloaded as a library for these runs.
+
+Polls are not the main cost in steady play. Edges of the event with 650 and with 1,160 connections had equally busy tunnels, and bytes explain about 60% of the load.
+
+**The checker** took over 4 minutes for that run's 16 million transfers, because each edge scanned them all. They are now indexed by client.
+
+**Resuming (R49).** With Brotli, 14,500 players on a link that is 70% full resumed in 0.67 to 0.77 s at p99 in three runs, instead of 1.95. But 0.1 to 0.9% stalled.
+With viewers who had joined over two hours (`bench/provider-loss.toml`), five valid runs took 0.84, 0.84, 0.96, 1.18 and 2.0 s, and 1.7 to 16% stalled. Rendering
+the playlists is not the cost. They fill the link for about 0.8 s, although they add only about 0.25 s of work. By our reading of the scheduler, the newest
+connections then wait for that whole period, and a player without hints needs two such turns. Serving them first in the next round was not tried.

@@ -83,3 +83,41 @@ also not moved to an edge with over 1.25 times its provider's mean. That rule ha
 The first version of `scenarios/unreachable-edge.toml` gated the arrivals' join time, and the old edge passed
 it: a viewer whose edge fails is judged apart. The arrivals now have no failover of their own. In one run
 each, 759 of 1,000 joined with the old edge, and all with the new.
+
+## A thousand edges
+
+With 1,000 edges in the configuration and 12 of them running, an idle edge took 7.5% of a core, against 3.2% with 120. The
+causes, and what each needed:
+
+| Cause | Growth | Change |
+|---|---|---|
+| The directory was rebuilt every 50 ms, with every URL formatted and a linear search of the table for each edge | Quadratic | URLs are formatted when a port or the configuration changes, and the directory is rebuilt only when an input has changed. |
+| A shield sent the whole table, at an interval of 10 ms for each entry to bound the traffic | Above 500 edges in a region the interval passed the table's lifetime of 5 s. Dead edges then counted as accepting. | Each probe stream gets the changes since its last update. |
+| A steering request hashed every host of every provider, although nearly all viewers stay where they are | Linear, once a second for each viewer | Hosts are hashed only for a viewer that needs a new one. This was found by reading, and not measured alone. |
+
+Changes alone do not bound the traffic, because the number of viewers of every edge changes all the time. So a report has
+two halves. The status, which has the availability, is always sent, and rarely changes. Changed loads get 64 entries of
+about 12 bytes in each update. The first design took the oldest changes first. It was dropped on paper: an entry that changes
+in every report keeps moving to the end of that order, and can starve. Loads now take turns by index, so with 1,000 edges in one
+region a load is at most 3.2 s old.
+
+The shield decides that an edge is silent, at the moment when it builds an update. That needs no timer, and it replaces the
+age in each entry, which made every entry change. An update scans all entries once, which is about a million comparisons a second
+for a shield with 250 edges among 1,000. An index of versions would avoid that, and was not worth its code.
+
+Two older gaps showed up on the way. A shield withholds its table for 3 s after a restart, during which its edges learnt of no
+failure. They now ask their second shield after 500 ms. And an edge that had lost all shields assumed that every other edge
+accepts viewers. It now prefers those that did in its last table.
+
+| 12 running edges, one run each on a busy machine | 120 configured | 1,000 configured |
+|---|---|---|
+| c4b66b60: an idle edge's CPU time, and the time until a killed edge left steering | 3.2%, 1.09 s | 7.5%, 0.90 s |
+| With these changes | 2.3%, 0.77 s | 2.3%, 0.81 s, in a debug build |
+
+A release build showed 1.8% for the last cell, but shared its one core with a test suite, which voided that run's players.
+
+The run with 1,000 processes failed: 32 vCPUs were saturated at about 640 edges, with a run queue of 200 to 340. What stands in the
+way is a constant, and not growth. At 120 edges an idle edge takes 2.9% of a core, and costs the 8 shields 1.8% together, so 1,000
+need about 47 cores. By count, an edge sends 37 probes a second and its threads have three timers of 50 ms; they were not
+profiled. The next step is to probe the shields that an edge does not follow less often, which first needs the load reports to
+reach those shields by another way.

@@ -49,7 +49,7 @@ the dates of its own selection, and keeps them out until then.
 
 dash.js once froze after a takeover in the `cbcs` trial. In a repetition with 14 takeovers and two players each, it froze
 in 3 of 28 cases with clear media and no events, and in 0 of 28 with `cbcs`. It stops about 3.1 s into the new period,
-inside a buffered range. The cause is not established.
+inside a buffered range. The cause was a [hole in the video alone](bugs/v30-hole-in-video-only.md).
 
 Shaka 5.3.8 with HLS, without `shaka-recovery.js`, stopped loading media at the takeover in three trials. The same repetition,
 with eight browsers on three cores, found it stalled for over 3 s in 8 of 18 cases with clear media, and in 6 of 16 with
@@ -63,3 +63,6 @@ with eight browsers on three cores, found it stalled for over 3 s in 8 of 18 cas
 | `cbcs-lead-rotation` | It never passed. Shaka with HLS froze at the takeover once, and a DASH player once. On overloaded cores, dash.js reported an unavailable segment before the restart. |
 
 The `cbcs` cases fail more often than the `cenc` ones, and these few runs cannot tell whether that is chance.
+
+After that hole was removed, `cbcs-lead-rotation` passed with all four stock players in one of two runs. In the other, a second browser test shared the three
+cores, and hls.js stopped after the restart while it kept loading media. That cause is not established. Alone, hls.js played through a restart and a takeover.

@@ -131,6 +131,65 @@ Wrong guesses:
 Not tried: a source identifier that two gateways derive from the media, so that one encoder on both is one source. A gateway that
 misses a run's first segment could not derive it, and two starts of one test pattern would share it.
 
+## The third design: all explanations, with costs
+
+Three rounds of patches to the rules stayed between 0.1 and 0.25%. Each rule decided one request and then forgot the alternatives, so
+most wrong sections followed a refusal or a batch. The rules are in `experiments/fixed-url-rules/`.
+
+Each track now keeps up to 128 *explanations*: divisions of its recent segments among senders. A sender's cost is a function of the
+segments that it has, whatever the order of the decisions. **A segment is accepted only if all explanations within a margin of 12 of the cheapest agree on its
+section and its run.** A refusal removes none. If a plausible explanation is merged into another, the segments on which they differ are refused. If one is
+dropped for lack of room, all senders so far are.
+
+That is not safety by construction, which was the aim. With enough faults any request has a second explanation, so a gateway that refuses
+each of those accepts nothing. The margin bounds the faults, and the remaining failures need more than it allows. Three exceptions are
+deliberate: interchangeable runs, a repetition, and a new run where all explanations agree on the section.
+
+A cost is about the negative logarithm of a probability. The first values came from the simulation's fault rates: a request is delayed with a
+probability of about 2%, which is 4, and lands within a given 50 ms of 5 s with 1%, which is 4.6. They were then adjusted after failing seeds.
+No real network was measured.
+
+| Stage | Seeds | New | Failed in properties 1 to 3 |
+|---|---|---|---|
+| The rules, at 3f64ada1 | 5,000 | Yes | 10 |
+| First version | 2,000 | Yes | 7, with some of 4 to 6 among them |
+| A cost for a sender that starts where another stops; confidence in a clock is graded | 8,000 | Half | 8 |
+| A lost section costs 22 instead of 40 | 12,000 | Yes | 15, counted as the first version |
+| Merged explanations leave doubts; requests that a pause has held up are cheap | 4,000 | Yes | 5 |
+| A segment waits if an explanation within 18 disagrees; commit ebaad85c | 20,000 | Yes | 9 |
+| Doubts between senders without a run; encoders faster than real time; commit fd67efe2, from 6,000,000 | 12,000 | Yes | **7** |
+
+So the target of none is missed. Another 141 of those 12,000 need an exemption, and 124 fail in properties 4 to 6. The rules failed in 4 to 6 on 59 of the
+seeds 0 to 3,999. The seven are not analysed: 6000003, 6002337, 6003546, 6003557, 6007397, 6011024 and 6011738.
+
+The checker and its exemptions are unchanged. Seeds 15211, 32774, 36833, 37094, 50279 and 50819 were analysed and not fixed:
+
+| Seeds | Cause |
+|---|---|
+| 15211, 37094 | The first request of an encoder without a section is taken for another's, which is a listed sequence. The checker examines that request's retry instead, and finds no proof. |
+| 36833 | An encoder without a section starts just after a copy of another's section. |
+| 32774 | A request that is 6 s late is on time for a run that has just been killed. Some costs are fixed at a request's first fragment, by which a burst seems late. |
+| 50819 | A late retry of a run that a lost disk has erased takes an unused section. |
+| 50279 | The planner repeats media at a switch between the two sources of one encoder (G75). |
+
+Wrong guesses:
+
+- **That it would be shorter.** It was 2,600 lines at first, and is 3,359. The cost model needs nearly as many cases as the rules did.
+- **That a lost section should be very costly.** At 40, the true explanation lost to one with three other faults.
+- **That every encoder runs in real time.** The simulation's do, and so do nearly all bug reproductions. Eleven tests with real processes send faster, and failed: an identical
+  restart looked like a reconnection, and an unseen encoder explained the irregular arrivals as well as the known one.
+- **That a constant offset is evidence.** 70 ms between a section and its media added up to a proof within ten segments.
+- **That a stopped MPD shows who has not sent a request.** It favoured an explanation with a new sender of one segment.
+
+A seed takes about 70 ms of CPU time in a test build on a busy machine. The cost of a request with 128 explanations was not measured on a real gateway.
+
+G63 did not show in six runs with the rules and five with this design, on a machine with a load above 100. A sixth ended with an error when it read a stream's status.
+
+**We took this design out again.** It is `experiments/fixed-url-explanations.patch`, and the product has the second design. It gave wrong media less often
+in the simulation, but failed lone encoders, which are the common case. In a full test run, one got 412 `missing_init` after its gateway had been killed
+(`spool_and_init_sections_survive_a_crash_without_quorum`). The audit saw another split into an audio and a video source.
+Both depend on timing, and we did not find their causes. The seeds that only this design passes are now in the ignored test `known_failures_at_a_fixed_url_confuse_no_runs`.
+
 ## The CMAF reader
 
 | Fault | Cause | Now |

@@ -99,3 +99,26 @@ taps' HPACK library built its Huffman table for every string. Without these, one
 had 8,819 samples in the harness instead of 12,006. Two thirds of the rest is the kernel.
 
 `goal` was also void with a fleet lag of 1 ms. Its origins, shields and proxies shared 3 CPUs and used all of them.
+
+## The cup final's players
+
+**A provider's loss** voided the run from 4,800 players per thread on. Each player generated TLS keys for a connection that was then refused, and
+the refusal came so early that no two players shared an attempt. TLS now starts when TCP has connected (6e4369e3).
+
+| | Players per thread | Refused connections | Scheduling lag p99, ms |
+|---|---|---|---|
+| Before | 4,833 | 7,509 | 94: void |
+| After | 6,000 | 541 | 12 |
+
+**Steady play.** A response cost 5 µs on a busy Xeon VM. The kernel had 4% of that and the allocator 13%. The rest was spread over 40 functions, each with
+its samples on the first load from a player's state. The limit is about 0.5 µs: decryption, checksums and the request's encoding were a tenth of the profile.
+
+| Change | Share of a core |
+|---|---|
+| Large pages (`glibc.malloc.hugetlb=1`), 10,000 players, in turn | 75% instead of 71% |
+| Prefetching over the responses of one read, streams in a queue instead of a map, shared ladders and reused response buffers; 8,000 players, side by side | **37% instead of 52%** |
+
+The four changes were not timed apart. The profile is still flat: no function has over 9%.
+
+**Viewers who joined over two hours** use 15 playlists of each track, and the fleet parsed and kept each. With 14,500 players that took 642 MB, and
+the scheduling lag was 84 ms. They now share one run of known segments: 178 MB and 13 ms.

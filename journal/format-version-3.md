@@ -66,7 +66,7 @@ has an uncommitted tail.
 
 ## Keeping older releases off converted data
 
-0.2.0 wrote an empty file whose name stops 0.1.0 ([O38](o38-rollback-reuses-uris.md)). Both releases refuse a part file of
+0.2.0 wrote an empty file whose name stops 0.1.0 ([O38](bugs/o38-rollback-reuses-uris.md)). Both releases refuse a part file of
 another version, so renaming the part files to `N.v3.parts` stops both, and the marker is gone. A directory whose part files have all
 expired is protected only by `log.v3`. As before, nothing can stop an old release on a whole old copy of `data_dir`.
 

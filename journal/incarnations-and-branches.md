@@ -6,8 +6,8 @@ The origins inferred two facts that nothing carried.
 
 | Question | Inference | Result |
 |---|---|---|
-| Was this disk restored? | File times, and a downtime of over 5 minutes | A recent snapshot of the volumes reused URIs ([O19](o19-restore-from-backups.md)), as did a rollback to copies from before an upgrade ([O38](o38-rollback-reuses-uris.md)). A long power cut and every `recover` gave all viewers 404, although nothing was lost ([O45](o45-long-power-cut-renews-epochs.md)). |
-| Which recovery is later? | The Unix time in the high half of a term | After one wrong clock, an abandoned log replaced 24 of 24 later parts ([O50](o50-abandoned-log-with-higher-generation.md)) |
+| Was this disk restored? | File times, and a downtime of over 5 minutes | A recent snapshot of the volumes reused URIs ([O19](bugs/o19-restore-from-backups.md)), as did a rollback to copies from before an upgrade ([O38](bugs/o38-rollback-reuses-uris.md)). A long power cut and every `recover` gave all viewers 404, although nothing was lost ([O45](bugs/o45-long-power-cut-renews-epochs.md)). |
+| Which recovery is later? | The Unix time in the high half of a term | After one wrong clock, an abandoned log replaced 24 of 24 later parts ([O50](bugs/o50-abandoned-log-with-higher-generation.md)) |
 
 The O19 entry proves that a snapshot and a power cut leave the same disks. So the first question has no answer, and the design makes it
 unnecessary for media. The second gets its answer from the log. The 5-minute rule and the ordering by clock are deleted.

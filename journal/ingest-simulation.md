@@ -120,20 +120,45 @@ Those nine, and the failures among about 90,000 further seeds, had these causes.
 | 5 | 10047448 | A source was deselected for a late track, and selected again in a new period. | It continues where it was. |
 | 6 | 10099621, 30020671, 31004075 | Two stalls, or a late request, looked like an encoder that uploads several segments at once. | A filled hole is no burst, and a steadier successor does not wait that long. |
 
-At commit 1f6f336f, 50,000 new seeds from 40,000,000 had **3 failures**, and none of properties 1 to 3. They are not fixed.
+At commit 1f6f336f, 50,000 new seeds from 40,000,000 had **3 failures**, and none of properties 1 to 3. The second is not fixed.
 
 | Property | Seed | Cause |
 |---|---|---|
-| 4 | 40020198 | After a recovery, one gateway of a run declares a hole that the other fills 0.8 s later. The planner has passed it by then. |
+| 4 | 40020198 | After a recovery, one gateway of a run declares a hole that the other fills 0.8 s later. The planner had passed it by then. For 3 s after an outage, it now awaits all gateways of the stream at a hole. |
 | 5 | 40006168 | A locked run with more tracks and another section takes over inside a segment. One rendition skips 1.6 s. |
-| 6 | 40018522 | After an outage, the stream's creation waits 5 s for a dead run's gateway, which has lost its disk and never reports. |
+| 6 | 40018522 | After an outage, the stream's creation waits 5 s for a dead run's gateway, which has lost its disk and never reports. It now waits only for those 3 s if another run follows. |
 
-Both exemptions are new changes to the checker, each with an input that has two explanations.
+After those two fixes, 1 of 28,000 new seeds from 51,000,000 failed at commit fd67efe2: 51020087, in property 6. It failed before them too, and is not analysed.
+
+Both exemptions for property 3 are new changes to the checker, each with an input that has two explanations.
 
 | Exempt | The other explanation |
 |---|---|
 | Two encoders on one gateway, where the second's first fragment came first, but its section only after the first had been published | One encoder has restarted, and all requests of its old run were late. Property 4 demands the new run from its start. Only waiting for a section without a limit would satisfy both. |
 | With a random planner and a reused name, two samples of one run in different sources | An encoder has restarted with its clock set back, which the log must be able to publish. The real planner is still checked. |
+
+## What is exempt
+
+A fifth of the seeds add a planner that proposes random plans. These, and the seeds that reuse a run name, check only 1 to 3.
+Media is on time if the earlier media of its segment was, and no later media of its track arrived over 200 ms before it,
+nor of another track over 2 s before it. Two unlocked runs are in order if their arrivals are, within 100 ms.
+
+The simulation exempts what no implementation can decide:
+
+- Without run names, the [sequences that cannot be told apart](../docs/encoders.md). Only the uploads that the checker proves to be such a sequence are exempt: the seed runs again without them, and must then pass. A lost sample is never exempt.
+- Two encoders on one gateway whose arrivals equal a restart with late requests, because no punctual uploads show an overlap. The second is published from its start. The first must have begun first, or have been published before the second had a section.
+- Frames without a key frame after an operator's `discontinuity` has closed the segments of an idle encoder.
+- A rendition's media inside a segment that it has ended at a hole, and that another rendition has continued.
+- Media that expires while a gateway is cut off for most of the window, and a fragment whose gateway crashes while it waits for a section.
+- With a random planner, the order of the sources of one run without a name, which two gateways or a lost disk make. They equal two encoders with one test pattern.
+- With a random planner, the order of two sources into which a reused name has divided one run. They equal a restart with a clock that was set back.
+
+These seeds failed at commit c4b66b60:
+
+| Encoders | Seeds | Failed | Of those, with a lost sample |
+|---|---|---|---|
+| With run names | 50,000 | 3, one each of properties 4, 5 and 6 | 0 |
+| Without run names, properties 1 to 3 | 5,000 | 10 | 0 |
 
 ## Mutations
 

@@ -55,7 +55,7 @@ Another 16 random schedules add such errors to all other faults. Seeds 0 to 119 
 | Workload | Result |
 |---|---|
 | Only the newest parts have a single copy | 3 of 7 mutations detected, and no bug. An error hits the first file of a scan, whose parts had other copies. |
-| One origin never gets a part, and the error is armed again at the restart (chosen) | 9 of 9 detected, among them the reverts of S3, S4 and S13. It found [S30](s30-corrupt-copy-replaces-unreadable-one.md) and [S31](s31-own-unreadable-copy-counts-as-lost.md). |
+| One origin never gets a part, and the error is armed again at the restart (chosen) | 9 of 9 detected, among them the reverts of S3, S4 and S13. It found [S30](bugs/s30-corrupt-copy-replaces-unreadable-one.md) and [S31](bugs/s31-own-unreadable-copy-counts-as-lost.md). |
 
 `statvfs`, `fadvise` and `fallocate` bypass the C library, and are not failed. Neither are the writes of the stamp, the position and the exclusions, nor the path for a full disk.
 

@@ -5,9 +5,9 @@ The first three sections are reconstructed from the commits that they name. Thos
 ## Problem
 
 6,000 rewinders caused 45,000 fetches of single parts. A distant edge was capped near 13,500 a second, and a shield spent a core on 7,000 misses.
-An edge also had three queues for rewinds, each with its own timeout. It refused requests that no shield had shed ([E9](e9-scattered-rewinds.md),
-[J5](j5-timeouts-do-not-nest.md)), and sent those of viewers who had left ([R45](r45-refusals-after-overload.md)). Audio waited behind large
-segments ([S32](s32-large-segment-waits-at-origin.md)).
+An edge also had three queues for rewinds, each with its own timeout. It refused requests that no shield had shed ([E9](bugs/e9-scattered-rewinds.md),
+[J5](bugs/j5-timeouts-do-not-nest.md)), and sent those of viewers who had left ([R45](bugs/r45-refusals-after-overload.md)). Audio waited behind large
+segments ([S32](bugs/s32-large-segment-waits-at-origin.md)).
 
 ## Design (91603696)
 
@@ -19,7 +19,7 @@ carry in real time. [Between tiers](../docs/relay.md#overload) has the details.
 
 | Commit | Failure | Change |
 |---|---|---|
-| 5adb68af | A server saw only its own socket, so rewinds from one shield starved live parts from another ([J4](j4-live-has-no-precedence.md)). | The receiver asks all upstreams for a pause, in its probes. |
+| 5adb68af | A server saw only its own socket, so rewinds from one shield starved live parts from another ([J4](bugs/j4-live-has-no-precedence.md)). | The receiver asks all upstreams for a pause, in its probes. |
 | 103e1f39 | During a pause, full slices from two shields exceeded the spare rate of a slow link. | Slices of 4 KiB |
 | 9ca125f0 | A window of 256 KiB for each shield delayed live parts by over a second. | The window is 40 ms of the recent rate. |
 | a976229b | Seeks within the live window loaded a link like rewinds. | Joins are fetched and paused alike. |

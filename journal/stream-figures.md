@@ -26,3 +26,10 @@ The means are 2,729 and 2,721 ms, and the spread is far above the target of 3%, 
 themselves are part of the 0.61%, with routing, the token check and admission. No build without them was compared.
 
 The stream's bytes were 8,035,563,956 of the edge's 8,040,955,071. TLS handshakes count for no stream.
+
+Usage records cost too little to measure by CPU time, which varied by over 10% between runs. In one profile each of 400 `match` viewers
+with tokens, on a development build, the function that keeps them took 0.9% of the edge's CPU time with them and 0.6% without.
+
+`bench/usage-cost` removes that noise by running both edges at once on one CPU, and exchanging their settings after each minute. With and without
+records, a release build took 3,668 and 3,636 ms, 3,808 and 3,761, 3,837 and 3,808, and 3,683 and 3,598. That is 0.8 to 2.4%. In the last round, browsers
+on the same CPUs stalled a third of both audiences.

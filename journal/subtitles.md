@@ -41,23 +41,46 @@ a segment would no longer have its parts' content, and the schedule would exist 
 
 | Finding | Change |
 |---|---|
-| hls.js times a blocking reload out after 0.8 target durations, counts the timeouts of all playlists together, and treats the third as fatal. With subtitles selected, an encoder's restart of 2 s stopped it for good (`audioTrackLoadTimeOut`). | An edge answers a held reload of a text track after three quarters of that time, with the current playlist. This breaks the letter of the blocking reload, for text only. |
+| hls.js times a blocking reload out after 0.8 target durations, counts the timeouts of all playlists together, and treats the third as fatal. With subtitles selected, an encoder's restart of 2 s stopped it for good (`audioTrackLoadTimeOut`). | The text [trails the video by one part](#three-timeouts-at-once-x1). |
 | With WebVTT and IMSC in one group, Shaka parsed IMSC as WebVTT, raised error 2000 and stopped. hls.js takes every rendition for IMSC if the variant's `CODECS` names it. | The variant names IMSC only if all text is IMSC. Otherwise the rendition has a `CODECS` attribute, which Shaka reads. |
 | With steering, Shaka requested the multivariant playlist in place of the subtitles, because it takes no pathway from `SUBTITLES`. | The rendition has a `PATHWAY-ID` attribute, which Shaka reads. |
 | Shaka with HLS loaded but never displayed subtitles that were first selected after a change of pathway. By its source, the other host's `EXT-X-MAP` becomes a reference without a timescale, so the text engine never learns the video's timestamp offset. | None in the server, whose pathways need different hosts. With `preferredText`, the cues continued across the move. |
 | By its source, hls.js drops a cue whose identifier it has seen, and takes each `mdat` box for one IMSC document. | Identifiers are dropped, and each document gets its own fragment. |
 | dash.js does not load a track that joins a period later. | A period lists its text with the video's segment timeline, and the edge holds the request. |
 
+## Three timeouts at once (X1)
+
+At first an edge answered a held reload of a text track after 0.6 target durations, without the requested part. That broke P2c. By the source of hls.js,
+`playlistError` counts the errors of all playlists, and only `LEVEL_UPDATED` resets it. After a timeout the player reloads plainly, and blocks again only
+once the playlist has advanced. So a pause causes one round of timeouts, and it is enough that the text's comes after the video's plain reload.
+
+| Option | Verdict |
+|---|---|
+| 503 in place of the early playlist | It counts as an error too, and nothing resets the count before the other two time out. Not built. |
+| No parts, or no blocking reloads, for text | Cues would arrive up to a segment after a low-latency viewer needs them. Not built. |
+| A larger `PART-TARGET` for text, which lengthens its timeout | `PART-HOLD-BACK` must be twice that, and equal in all playlists. Not built. |
+| An extra empty part in a pause | At a segment's end, nobody knows the next segment's date or discontinuity. Not built. |
+| The newest text part waits for the video's next part, or for 0.5 s | Chosen. In a pause, the text advances 0.4 to 0.9 s after the video's last part. |
+
+The text is so listed one part later, which is about the 0.3 s that it already waited for a sender. A late cue gains that part.
+
 ## A track that a later run adds
 
 An added track gets the earlier segments too. The first version filled them from the current run's cues by decode time, so after a
 restart that brought the first subtitles, they appeared on the previous run's video. The segments before the current writer's now have no sender.
+
+It first got only the latest 300 segments, which is more than a new viewer's playlist has. But in a clip or an ended stream, dash.js starts with its latest
+track, and hls.js aligns the playlists' first segments (T33). It now gets the whole window, at 2,048 parts for each command, and all at once if the stream ends.
 
 ## After an outage of the origins
 
 The two spools first drained independently. In 3 of 14 trials the video won, and confirmed cues were delayed or, beyond 30 s, dropped.
 A longer wait in the state machine would not help a sparse sender, which states no progress. So an append of media that is over 1 s
 old waits for the older uploads of its stream's outbox, unless that has a fault of its own.
+
+An upload first stated its age, which the origin subtracted from the time of receipt. A request that waited at a paused origin so seemed to have arrived
+after the run's last media, and its event was never published (T31). The gateway now states the arrival on the cluster clock, and asks for that clock if no
+recent reply has stated it. A tolerance alone could not work, since nothing bounds a request's delay.
 
 ## The cost without subtitles
 

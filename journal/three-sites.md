@@ -78,3 +78,13 @@ Another run missed D3. Both preceded the rewrite of the relay's choice of an ups
 
 The request for a transfer now names its first checksum, so the receiver recognizes a hedged upload before the bytes have arrived. It then sends only
 checksums, and bytes only if both peers lack them or one is overdue. The case with a rate cap got 60 of 60 parts on three quiet cores. It got 50 to 55 before, on another day.
+
+## Without the early commit
+
+A follower's commit on its own disk could [rename an acknowledged part](unproven-tail.md#o57-the-early-commit-is-removed), so it is gone, and the figures above
+no longer hold. The leader now commits after one and a half round trips, and the receiving origin replies after two. The delegated proposal still saves one
+of three. Leadership still leaves the receiving origin, since a peer commits half a round trip sooner. The median gates rose from 130 to 200 ms, and after the loss
+of a near site from 210 to 370 ms. The p99 gates are unchanged.
+
+On a busy machine, `sites-publish` had a p50 of 182 and 180 ms, and missed its p99 gate of 210 ms with 221 and 211. `sites-packet-loss` had a p99 of 549 ms, stalled 20% of
+its viewers, and broke P3b once. The earlier build was not run under the same load, so the share of that load is unknown.

@@ -58,13 +58,30 @@ That count, the second length in each branch, and the late cancellation of names
 
 | Option | Cost | Hole |
 |---|---|---|
-| Only the leader commits | One fsync. Across sites the receiving origin is a follower, so an upload takes two round trips, 160 ms instead of 80 (calculated). | None |
-| A distant follower commits on its own stored index, as it did before (chosen) | One fsync | If that follower loses its disk before either peer has stored its index, and a survivor reboots before the next commit, the part gets a new name. No byte is lost or wrong, but it breaks P4a, which the first design kept. No test has this case. |
+| Only the leader commits (chosen later: see below) | One fsync. Across sites the receiving origin is a follower, so an upload takes two round trips, 160 ms instead of 80 (calculated). | None |
+| A distant follower commits on its own stored index, as it did before (chosen first) | One fsync | If that follower loses its disk before either peer has stored its index, and a survivor reboots before the next commit, the part gets a new name. No byte is lost or wrong, but it breaks P4a, which the first design kept. This was O57. |
 | Store the index, but do not wait for it | None | That renaming in one site too, after a power cut with one dead disk, which is a likely pair of faults. Not built. |
 | Skip the second fsync if all three have the entry | Usually none in one site | "On two disks" must then count as a proof, which is false for an entry of an earlier term, as in figure 8. Not built. |
 
 One round trip, an unchanged name and no second body cannot all hold across sites: after one round trip, the leader's disk is the same whether or not the follower has received the entry.
-The chosen option gives up the name, in the rarest case.
+The first choice gave up the name, in the rarest case.
+
+### O57: the early commit is removed
+
+The simulation reproduces it: with round trips of 80 and 160 ms, a follower acknowledges a part, all origins lose power at that instant, and the follower's
+disk is lost. The path was lost for all 5 kinds of disk fault, and in none of the other 19 combinations of receiver and fault. So it was no race, but
+a window of half a round trip after every acknowledgement.
+
+| Way to keep one round trip, none of them built | Why not |
+|---|---|
+| Keep the tail's names across sites if at most one disk is visibly lost | It brings back the first design's second body, after an unreported snapshot. |
+| A new incarnation at each election without the old leader, so that no rival has the name | Each loss of a leader would cancel the hints and empty the edges' caches. |
+| Acknowledge early, and publish the name after the second round trip | `Location` states the name, and viewers would gain nothing. |
+| The receiving origin leads, and proposes before the second copy exists | It is safe for names, since its announcement travels with the entry. But a later leader must decide or cancel each entry whose bytes it lacks, as in [three sites](three-sites.md). This is the design to build if the round trip is needed. |
+
+Now only the leader commits. That also deleted the reads' wait for entries that a follower may have committed first. The target of a median
+acknowledgement within one round trip plus 50 ms is **missed**: [three sites](three-sites.md#without-the-early-commit) has the figures.
+`experiments/early-commit.patch` has the removed code.
 
 ## O54
 
@@ -76,7 +93,7 @@ In history 1, U must keep its URL and its window, and its entries are contiguous
 |---|---|
 | Skip the numbers that the lost history can have reached, as declared gaps | A gap is a second meaning too. No bound exists either: the age of a snapshot is unknown under a wrong clock, and encoders can write faster than real time. An outage of 10 minutes would add 300 gaps that each viewer must cross. |
 | Raise the media sequence number by 2^32 | A playlist cannot have a hole, so the window must leave it or be renumbered. Every viewer of a power cut gets a gap or a repeat, and rewinders lose their position. |
-| New epochs at every start without positions | Always right, but every viewer gets 404 after a power cut. That was [O45](o45-long-power-cut-renews-epochs.md). |
+| New epochs at every start without positions | Always right, but every viewer gets 404 after a power cut. That was [O45](bugs/o45-long-power-cut-renews-epochs.md). |
 | Shields store their cursors | It helps unless the shields' disks are lost or restored too, or they start late, which is the usual disaster. |
 | Take a `Livetier-Revision` from the future as evidence | One faulty client could give all viewers of all streams 404. |
 
@@ -87,6 +104,8 @@ works later, for a machine that has started its origin by itself. The default st
 
 `crates/roles/origin/src/simulation/restores/tails.rs` runs all 24 pairs with and without a reboot of the survivor, and each single loss just after an acknowledgement.
 The seeded schedules have both as events. `bench/origin/mutate_incarnations.py` has the mutations, and `crates/cli/tests/origin/restarts.rs` the marker on real processes.
+
+All 14 mutations of the present rules are detected.
 
 With the first design, all 16 mutations of the paths' rules were detected, through an environment switch in one build, and so were the two new ones of the log.
 In 200 further schedules no path got a second body. Four of them did not finish, because the test's operator kept an old disk that fitted both of two diverged histories.

@@ -24,14 +24,14 @@ unrelated ones would only have hidden them.
 ## What failed on the way
 
 - **Ranking by the measured duration of all fetches** was rejected on paper. On a slow link of its own, a node would always prefer the upstream that it has not tried.
-- **A backoff from hedges to further peers postponed the second origin** beyond the limit of [R46](r46-stale-after-two-leader-faults.md). Further peers now wait for it.
+- **A backoff from hedges to further peers postponed the second origin** beyond the limit of [R46](bugs/r46-stale-after-two-leader-faults.md). Further peers now wait for it.
 - **A cold node on a slow link closed each feed before its tail had arrived,** because the tail delayed the probe answers behind it. History took
   15 s, against a limit of 10. A node without a timeline now keeps its feeds.
 - **Under packet loss, edges left for another region and stayed there,** with parts up to 1.3 s late although both local shields had them after 0.35 s.
   A lost race against a near shield now counts as at most 240 ms, and a fetch returns when a near shield does. The first version of that return
   also fired at a cold start, and transferred a part twice.
 - **An edge took a won hedge as proof that its own link was not the bottleneck.** Its hedge cancels the first fetch, so nothing had raced.
-  With four connections, 5 of the 72 cases of [R13](r13-hedges-collapse-link.md) failed. Dropping that inference left 1, and a tolerance of 240 ms for a passed part none.
+  With four connections, 5 of the 72 cases of [R13](bugs/r13-hedges-collapse-link.md) failed. Dropping that inference left 1, and a tolerance of 240 ms for a passed part none.
   Dropping it for shields too left a slow origin 2.7 s late.
 - **Following the local peer made two distant shields echo urgent probes** every 5 ms, for ever. No check failed: the simulation only took ten times as long.
   It had 17,560 probes in a schedule, against 2,543. Probes to redundant peers are no longer urgent.
@@ -39,6 +39,6 @@ unrelated ones would only have hidden them.
 
 ## Bugs
 
-- [J2](j2-distant-rewind-overlapping-faults.md): the silence timeout counted the round trip to the origins twice. It now starts when the answer was expected, and allows one retransmission on the
+- [J2](bugs/j2-distant-rewind-overlapping-faults.md): the silence timeout counted the round trip to the origins twice. It now starts when the answer was expected, and allows one retransmission on the
   link. A rewind does not wait for that allowance. **J2 stays open:** two of its three requests now take under 0.5 s, but the shield gives up the third at 800 ms.
-- [J1](j1-refusals-during-an-election.md): a shield now says when a majority of the origins has no leader, and an edge then holds requests for up to 5 s.
+- [J1](bugs/j1-refusals-during-an-election.md): a shield now says when a majority of the origins has no leader, and an edge then holds requests for up to 5 s.

@@ -50,9 +50,8 @@ class Network:
         for client, server in itertools.permutations(cluster.nodes, 2):
             if listener := LISTENERS.get((client.role, server.role)):
                 address = entries[server.name][listener]["bind"]
-                handler = partial(self._relay_connection, (client.name, server.name), int(address.rpartition(":")[2]))
-                proxy = await asyncio.start_server(handler, "127.0.0.1", 0)
-                replacement = f'"{address}", advertise = "127.0.0.1:{proxy.sockets[0].getsockname()[1]}"'
+                port = await self.start_proxy((client.name, server.name), int(address.rpartition(":")[2]))
+                replacement = f'"{address}", advertise = "127.0.0.1:{port}"'
                 configurations[client.name] = configurations[client.name].replace(f'"{address}"', replacement)
         for node in cluster.nodes:
             path = Path(cluster.state_directory, f"{node.name}.toml")
@@ -60,6 +59,11 @@ class Network:
             node.command[node.command.index("--config") + 1] = str(path)
         cluster.start_nodes(*cluster.nodes)
         await cluster.wait_until_ready(*cluster.nodes)
+
+    async def start_proxy(self, direction: Direction, target_port: int) -> int:
+        """Forwards a free loopback port to `target_port`, and returns it. `direction` is (client, server)."""
+        proxy = await asyncio.start_server(partial(self._relay_connection, direction, target_port), "127.0.0.1", 0)
+        return int(proxy.sockets[0].getsockname()[1])
 
     async def _relay_connection(
         self, direction: Direction, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import STREAM, Cluster
-from .processes import read_usage, start_process
+from .network import Network
+from .processes import read_busy_seconds, read_usage, start_process
 from .settings import LIVETIER, REPOSITORY, Settings, format_cpus
 from .workloads import Workload
 
@@ -34,6 +35,7 @@ class Outcome:
 def run_fleet(
     settings: Settings,
     cluster: Cluster,
+    network: Network,
     workload: Workload,
     server_pid: int,
     viewers: int,
@@ -42,7 +44,7 @@ def run_fleet(
     ramp_s = round(viewers / len(settings.server_cpus) / ARRIVALS_PER_CORE_SECOND)
     ramp_s = min(max(ramp_s, MIN_RAMP_S), MAX_RAMP_S)
     command = [
-        *settings.fleet_prefix,
+        *network.fleet_prefix,
         LIVETIER,
         "fleet",
         f"--audience={write_audience(cluster, workload, viewers, ramp_s)}",
@@ -59,7 +61,9 @@ def run_fleet(
     with start_process(command, settings.fleet_cpus, log_path) as fleet:
         time.sleep(ramp_s + 1)
         first = read_usage(server_pid)
+        busy_s = -read_busy_seconds(settings.server_cpus)
         time.sleep(sample_s)
+        busy_s += read_busy_seconds(settings.server_cpus)
         last = read_usage(server_pid)
         if fleet.wait() not in (0, 1, 3):
             raise RuntimeError(f"the fleet failed:\n{log_path.read_text()}")
@@ -68,6 +72,9 @@ def run_fleet(
         ramp_s + duration_s
     )
     cpu_cores = (last.cpu_seconds - first.cpu_seconds) / (last.time_s - first.time_s)
+    measurements |= {"process_cpu_cores": cpu_cores, **network.measure_packets()}
+    if workload.path:
+        cpu_cores = busy_s / sample_s
     return Outcome(failures, measurements, cpu_cores, last.memory_kib - idle.memory_kib)
 
 

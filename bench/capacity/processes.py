@@ -64,6 +64,16 @@ def wait_until(
         time.sleep(0.05)
 
 
+def read_busy_seconds(cpus: list[int]) -> float:
+    """Returns a clock that advances while each of `cpus` is not idle. Unlike a process's CPU time, it
+    includes the timers and acknowledgements that interrupt an idle CPU. A tickless kernel measures
+    the idle time exactly."""
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    names = {f"cpu{cpu}" for cpu in cpus}
+    idle_ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)
+    return len(cpus) * time.monotonic() - idle_ticks / os.sysconf("SC_CLK_TCK")
+
+
 def read_usage(pid: int) -> Usage:
     """Returns the user and kernel time and the proportional memory of a process tree."""
     directory, time_s = Path(f"/proc/{pid}"), time.monotonic()

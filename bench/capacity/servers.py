@@ -33,7 +33,9 @@ class ConfigurationTemplate(string.Template):
 
 
 @contextmanager
-def start_nginx(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
+def start_nginx(
+    cluster: Cluster, cpus: list[int], environment: Mapping[str, str]
+) -> Iterator[int]:
     program = install_nginx() / "sbin" / "nginx"
     with write_configuration("nginx", cluster, cpus) as directory:
         command = [
@@ -45,12 +47,16 @@ def start_nginx(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
             "-c",
             directory / "nginx.conf",
         ]
-        with start_server(command, cluster, cpus, PEER_ENVIRONMENT) as pid:
+        with start_server(
+            command, cluster, cpus, {**PEER_ENVIRONMENT, **environment}
+        ) as pid:
             yield pid
 
 
 @contextmanager
-def start_traffic_server(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
+def start_traffic_server(
+    cluster: Cluster, cpus: list[int], environment: Mapping[str, str]
+) -> Iterator[int]:
     """Runs Debian's `trafficserver` package with the OpenSSL that nginx uses."""
     libraries = [
         install_nginx() / "lib" / name for name in ("libcrypto.so.3", "libssl.so.3")
@@ -59,7 +65,10 @@ def start_traffic_server(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
         shutil.chown(directory, "nobody")
         environment = {
             **PEER_ENVIRONMENT,
-            "LD_PRELOAD": " ".join(map(str, libraries)),
+            **environment,
+            "LD_PRELOAD": " ".join(
+                [*map(str, libraries), environment.get("LD_PRELOAD", "")]
+            ),
             "PROXY_CONFIG_CONFIG_DIR": str(directory),
         }
         with start_server(["traffic_server"], cluster, cpus, environment) as pid:

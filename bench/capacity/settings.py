@@ -32,7 +32,6 @@ class Settings:
     peer_gates: list[str]
     fleet_arguments: list[str]
     publish_arguments: list[str]
-    fleet_prefix: list[str]
     install_only: bool
     base_port: int
     output: Path | None
@@ -65,7 +64,7 @@ def parse_settings() -> Settings:
         "--servers",
         nargs="+",
         default=["livetier", "nginx", "roofline"],
-        help="servers to measure in turn; NAME=PATH adds another build of livetier",
+        help="servers to measure in turn; NAME=PATH adds another build of livetier, and a suffix ,KEY=VALUE sets an environment variable or a net.* sysctl",
     )
     add("--workloads", nargs="+", choices=WORKLOADS, default=["steady", "thin"])
     add("--server-cpus", type=parse_cpus, default=cpus[2:4], help="the measured cores")
@@ -121,12 +120,6 @@ def parse_settings() -> Settings:
         type=shlex.split,
         default=[],
         help="appended to `livetier publish`",
-    )
-    add(
-        "--fleet-prefix",
-        type=shlex.split,
-        default=[],
-        help="a command through which the fleet runs; see bench/veth",
     )
     add("--install-only", action="store_true", help="install the peers and exit")
     add("--base-port", type=int, default=9400, help="the first loopback port")

@@ -2,12 +2,15 @@
 
 import json
 import math
+import os
 import subprocess
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 from .audience import run_fleet, run_scenario
 from .cluster import start_cluster
+from .network import enter_network
+from .processes import read_busy_seconds
 from .servers import PEERS, start_server
 from .settings import LIVETIER, MAX_CONNECTIONS, ROOFLINE, Settings, format_cpus
 from .workloads import WORKLOADS
@@ -15,6 +18,7 @@ from .workloads import WORKLOADS
 PART_INTERVAL_US = 333_333
 SEGMENT_S = 2
 ROOFLINE_VIEWERS_PER_CORE = 3000
+ROOFLINE_PACED_VIEWERS_PER_CORE = 1500
 MAX_ROOFLINE_S = 16
 
 
@@ -67,15 +71,23 @@ class Trial:
                 *values.values()
             )
             text += f", {self.memory_kib:.1f} KiB/viewer"
+        if "burst_kb" in self.measurements:
+            text += (
+                ", {burst_kb:.1f} kB/burst, {retransmission_percent:.2f}% retransmitted,"
+                " {stall_free_percent:.1f}% stall-free"
+            ).format_map({"stall_free_percent": 0, **self.measurements})
         return f"{text}; FAILED: {'; '.join(self.failures)}" if self.failures else text
 
 
 def run_trial(
     settings: Settings, specification: str, workload: str, load: int, duration_s: float
 ) -> Trial:
-    """`specification` is a peer, `livetier` or NAME=PATH, followed by any number of `,VARIABLE=VALUE`."""
+    """`specification` is a peer, `livetier` or NAME=PATH, followed by any number of `,KEY=VALUE`.
+    A key that starts with `net.` is a sysctl, and any other is an environment variable."""
     server, *assignments = specification.split(",")
-    environment = dict(assignment.split("=", 1) for assignment in assignments)
+    values = dict(assignment.split("=", 1) for assignment in assignments)
+    sysctls = {key: value for key, value in values.items() if key.startswith("net.")}
+    environment = {key: values[key] for key in values.keys() - sysctls.keys()}
     name, _, other_program = server.partition("=")
     program = Path(other_program).resolve() if other_program else LIVETIER
     definition, viewers = WORKLOADS[workload], load
@@ -90,18 +102,23 @@ def run_trial(
             settings, definition.scenario, program, environment, viewers
         )
     else:
-        with start_cluster(settings, program, definition) as cluster:
+        with (
+            enter_network(settings, definition.path, sysctls) as network,
+            start_cluster(settings, program, definition) as cluster,
+        ):
+            environment |= network.server_environment
             if other_program or name == "livetier":
                 running = start_server(
                     cluster.edge_command, cluster, settings.server_cpus, environment
                 )
             else:
-                running = PEERS[name](cluster, settings.server_cpus)
+                running = PEERS[name](cluster, settings.server_cpus, environment)
             with running as pid:
                 outcome = run_fleet(
-                    settings, cluster, definition, pid, viewers, duration_s
+                    settings, cluster, network, definition, pid, viewers, duration_s
                 )
-    failures, core_count = outcome.failures, len(settings.server_cpus)
+    failures = outcome.failures
+    core_count = len(settings.server_cpus) // definition.edge_count
     if name in PEERS and settings.peer_gates:
         prefixes = ("void", *settings.peer_gates)
         failures = tuple(text for text in failures if text.startswith(prefixes))
@@ -120,9 +137,13 @@ def run_trial(
 
 
 def run_roofline(settings: Settings, workload: str) -> Trial:
-    viewers = min(
-        ROOFLINE_VIEWERS_PER_CORE * len(settings.server_cpus), MAX_CONNECTIONS // 2
+    path = WORKLOADS[workload].path
+    viewers_per_core = (
+        ROOFLINE_PACED_VIEWERS_PER_CORE
+        if path and path.pacing_mbit
+        else ROOFLINE_VIEWERS_PER_CORE
     )
+    viewers = min(viewers_per_core * len(settings.server_cpus), MAX_CONNECTIONS // 2)
     options = [
         f"--server-cpus={format_cpus(settings.server_cpus)}",
         f"--client-cpus={format_cpus(settings.fleet_cpus)}",
@@ -130,15 +151,30 @@ def run_roofline(settings: Settings, workload: str) -> Trial:
         f"--viewers={viewers}",
         f"--segments={math.ceil(min(settings.duration, MAX_ROOFLINE_S) / SEGMENT_S)}",
     ]
-    result = json.loads(subprocess.check_output([str(ROOFLINE), *options]))
+    with enter_network(settings, path, {}) as network:
+        if network.fleet_namespace:
+            options.append(f"--client-namespace=/run/netns/{network.fleet_namespace}")
+        with subprocess.Popen(
+            [ROOFLINE, *options],
+            stdout=subprocess.PIPE,
+            env={**os.environ, **network.server_environment},
+        ) as process:
+            # The loop prints one line at the start of its measurement, and one at the end.
+            (_, start_s), (line, end_s) = (
+                (line, read_busy_seconds(settings.server_cpus))
+                for line in process.stdout or ()
+            )
+    result = json.loads(line)
+    cpu_s = end_s - start_s if path else result["cpu_s"]
+    cpu_us = 1e6 * cpu_s / result["response_count"]
     return record_trial(
         settings,
         Trial(
             "roofline",
             workload,
             len(settings.server_cpus),
-            result["viewers_per_core"],
-            result["cpu_us_per_viewer_interval"],
+            PART_INTERVAL_US / cpu_us,
+            cpu_us,
         ),
     )
 

@@ -9,6 +9,7 @@ from .host import Host
 from .plan import read_members
 from .prepare import create_cluster, write_audiences, write_streams
 from .report import write_run_file
+from .usage import format_usage
 
 
 def parse_round_trip(text: str) -> tuple[str, float]:
@@ -73,6 +74,12 @@ def build_parser() -> argparse.ArgumentParser:
         metavar="REGION=MS",
     )
     add("--clock-error-ms", type=float, required=True)
+
+    add = commands.add_parser(
+        "usage", help="print where each tier's time went"
+    ).add_argument
+    add("results", type=Path, help="holds every host's output directory")
+    add("--start-at", type=float, required=True, help="as for `start`")
     return parser
 
 
@@ -95,6 +102,8 @@ def main() -> int:
                 program, directory, arguments.output_dir, arguments.start_at, members
             )
             asyncio.run(host.run_members(arguments.host))
+        case "usage":
+            print(format_usage(directory, arguments.results, arguments.start_at))
         case _:
             path = write_run_file(
                 directory,

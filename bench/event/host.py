@@ -10,7 +10,7 @@ from asyncio.subprocess import Process
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from . import plan
+from . import plan, sampler
 from .plan import Fault, Member
 from .prepare import read_nodes
 
@@ -25,12 +25,17 @@ class Host:
     start_at: float
     members: list[Member]
     processes: list[Process] = field(default_factory=list)
+    labels: dict[int, str] = field(default_factory=dict)
 
     async def run_members(self, host: str) -> None:
         """Runs until the players have left; nodes stay up for the audit, until SIGTERM."""
         members = [member for member in self.members if member.host == host]
         if not members:
             raise SystemExit(f"host {host!r} is not in the host list")
+        usage_path = self.output_directory / f"{host}{sampler.FILE_SUFFIX}"
+        sampling = asyncio.create_task(
+            sampler.Sampler(self.labels).record_usage(usage_path)
+        )
         tasks = asyncio.gather(*map(self.run_member, members))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, tasks.cancel)
         try:
@@ -38,6 +43,7 @@ class Host:
         except asyncio.CancelledError:
             pass
         finally:
+            sampling.cancel()
             for process in self.processes:
                 if process.returncode is None:
                     process.terminate()
@@ -129,8 +135,8 @@ class Host:
             case "kill" | "empty-disk":
                 process.kill()
                 await process.wait()
-                data_directory = read_nodes(self.directory)[node.name].get("data_dir")
-                if fault.kind == "empty-disk" and data_directory:
+                if fault.kind == "empty-disk" and node.role == "shield":
+                    data_directory = read_nodes(self.directory)[node.name]["data_dir"]
                     shutil.rmtree(self.directory / data_directory)
                 await self.sleep_until(fault.end_s)
                 process = await self.start_node(node)
@@ -167,6 +173,7 @@ class Host:
                 self.program, *arguments, stdout=log, stderr=log
             )
         self.processes.append(process)
+        self.labels[process.pid] = "tap" if arguments[0] == "tap" else "program"
         return process
 
     async def sleep_until(self, offset_s: float) -> None:

@@ -6,6 +6,8 @@ from typing import Literal
 
 THIN_STREAM = "final"
 FULL_STREAM = "full"
+# In the host list, `survives=true` exempts an edge from its provider's loss.
+SURVIVOR_OPTION = "survives"
 
 BASE_RAMP_S = 60
 COLD_START_S = 65
@@ -98,7 +100,10 @@ def list_faults(node: Member, members: list[Member]) -> list[Fault]:
     if node == select_role(members, "shield")[0]:
         faults.append(Fault("pause", *SHIELD_SILENCE_S))
     if node.role == "edge":
-        is_lost = node.provider == select_role(members, "edge")[0].provider
+        is_lost = (
+            node.provider == select_role(members, "edge")[0].provider
+            and node.options.get(SURVIVOR_OPTION) != "true"
+        )
         faults.append(Fault("kill" if is_lost else "overload", *PROVIDER_LOSS_S))
     if node.role == "shield":
         faults.append(Fault("overload", REWIND_SURGE_S, DURATION_S))

@@ -79,7 +79,11 @@ def read_nodes(directory: Path) -> dict[str, dict[str, Any]]:
 
 
 def format_node(node: Member) -> str:
-    options = [f"{key}={value}" for key, value in node.options.items()]
+    options = [
+        f"{key}={value}"
+        for key, value in node.options.items()
+        if key != plan.SURVIVOR_OPTION
+    ]
     return " ".join([node.name, node.role, node.host, *options]) + "\n"
 
 
@@ -149,13 +153,11 @@ def build_groups(
     )
     groups = [
         build_group("early", warm_edges, players_per_edge - rewinders_per_edge, **thin),
-        # The surge overloads the shields on purpose, so only the promises cover this group.
         build_group(
             "rewind",
             warm_edges,
             rewinders_per_edge,
             **thin,
-            judged=False,
             rewind_share=1,
             rewind_at_s=plan.REWIND_SURGE_S,
         ),

@@ -1,6 +1,9 @@
 """Builds the run file from the faults that the hosts and the operator recorded."""
 
+import gzip
 import json
+import shutil
+import zlib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -18,6 +21,7 @@ def write_run_file(
     clock_error_ms: float,
 ) -> Path:
     text = f'name = "cup final"\nclock_error_ms = {clock_error_ms}\n'
+    text += "\n[gates.limits]\nseek_p99_ms = 2000\norigin_fetches_per_part = 1\n"
     for node in read_nodes(directory).values():
         entry: dict[str, object] = {
             key: node[key]
@@ -27,10 +31,28 @@ def write_run_file(
         entry["origin_delay_ms"] = round_trips_ms.get(node["region"], 0) / 2
         entry["addresses"] = [node["https"]["advertise"]] if "https" in node else []
         text += format_table("node", entry)
-    text += "".join(format_table("fault", fault) for fault in read_faults(results))
+    faults = read_faults(results)
+    text += "".join(format_table("fault", fault) for fault in faults)
+    for fault in faults:
+        if fault.get("reboot"):
+            finish_tap_files(results, fault["target"], fault["start"])
     path = results / "run.toml"
     path.write_text(text)
     return path
+
+
+def finish_tap_files(results: Path, node_name: str, power_cut_at: float) -> None:
+    """Adds the gzip trailer that the node's tap could not write, since it lost power too.
+
+    The transfers that it had not flushed are missing. The original file is kept.
+    """
+    for path in results.rglob(f"tap-{node_name}-*.observations.gz"):
+        created_us = int(path.name.split("-")[-2])
+        is_finished = path.with_suffix(".truncated").exists()
+        if created_us / 1e6 < power_cut_at and not is_finished:
+            text = zlib.decompressobj(wbits=31).decompress(path.read_bytes())
+            shutil.copy(path, path.with_suffix(".truncated"))
+            path.write_bytes(gzip.compress(text[: text.rfind(b"\n") + 1]))
 
 
 def read_faults(results: Path) -> list[dict[str, Any]]:

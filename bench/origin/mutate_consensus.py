@@ -75,8 +75,8 @@ SAFETY_MUTATIONS = [
     Mutation(
         "confirm a read with an earlier heartbeat",
         "replica/replication.rs",
-        "(acceptance.read_id, read_index)",
-        "(self.reads.requested_id, read_index)",
+        "(acceptance.read_id, commit_index)",
+        "(self.reads.requested_id, commit_index)",
     ),
     Mutation(
         "count replaced entries as durable",
@@ -88,22 +88,10 @@ SAFETY_MUTATIONS = [
 
 SITE_MUTATIONS = [
     Mutation(
-        "a follower commits before its own fsync",
+        "a follower commits on the leader's fsync",
         "replica/replication.rs",
-        "(following.early_commit_index).min(self.persistence.durable().quorum_index)",
-        "following.early_commit_index",
-    ),
-    Mutation(
-        "a leader's read omits a follower's commits",
-        "replica/replication.rs",
-        "self.commit_index.max(acceptance.read_index)",
-        "self.commit_index",
-    ),
-    Mutation(
-        "a follower's read omits the other's commits",
-        "replica/reads.rs",
-        "self.commit_index.max(leadership.early_commit_index)",
-        "self.commit_index.max(0 * leadership.early_commit_index)",
+        "append.commit_index.min(",
+        "append.commit_index.max(append.synced_index).min(",
     ),
     Mutation(
         "no handover",

@@ -76,6 +76,12 @@ MUTATIONS = [
         "quorum_index",
     ),
     Mutation(
+        "a follower commits on its own stored quorum index",
+        REPLICATION,
+        "append.commit_index.min(",
+        "(append.commit_index.max(self.persistence.durable().quorum_index)).min(",
+    ),
+    Mutation(
         "forget the checkpoints of uncommitted entries",
         CHECKPOINTS,
         "entry.clock_ms < committed_clock_ms",

@@ -145,8 +145,8 @@ ORIGIN_MUTATIONS = [
     Mutation(
         "leave recordings out of garbage collection and scans",
         "parts/references.rs",
-        "for name in names {",
-        "for name in names.into_iter().take(0) {",
+        "recorded.chain(published)",
+        "recorded.take(0).chain(published)",
     ),
     Mutation(
         "repair no part of a new append",

@@ -33,8 +33,8 @@ MUTATIONS = [
     Mutation(
         "count an unreachable copy as lost",
         "roles/origin/src/parts/repair.rs",
-        "(key, Failure::Fetch)",
-        "(key, Failure::NoCopy)",
+        "(part, Failure::Fetch)",
+        "(part, Failure::NoCopy)",
     ),
     Mutation(
         "no scan after a start",
@@ -51,7 +51,7 @@ MUTATIONS = [
     Mutation(
         "no repair of newly committed parts",
         "roles/origin/src/parts/repair.rs",
-        "self.committed.lock().extend(keys);",
+        "self.committed.lock().extend(parts);",
         "",
     ),
     Mutation(
@@ -65,6 +65,18 @@ MUTATIONS = [
         "roles/origin/src/parts/local.rs",
         "origin.parts.pin_parts(&staged);",
         "",
+    ),
+    Mutation(
+        "collect a part that is marked as live",
+        "storage/store/src/index.rs",
+        "part.generation = get_previous_generation(self.generation);",
+        "",
+    ),
+    Mutation(
+        "acknowledge the uploads of a batch that has failed",
+        "roles/origin/src/parts/batching.rs",
+        "result.as_ref().copied().map_err(copy_error)",
+        "Ok(())",
     ),
     Mutation(
         "no fsync of part files",
@@ -135,8 +147,8 @@ IO_ERROR_MUTATIONS = [
     Mutation(
         "prefer the copy in the higher file, although it is corrupt",
         "storage/store/src/directory.rs",
-        "let indexed_location = self.index.lock().find_location(checksum);",
-        "self.index.lock().insert_entries(&[entry]); let indexed_location = Some(location);",
+        "let indexed_location = self.index.read().find_location(checksum);",
+        "self.index.write().insert_entries(&[entry]); let indexed_location = Some(location);",
     ),
     Mutation(
         "replace an unreadable copy with a corrupt one",

@@ -66,7 +66,7 @@ def read_section(path: str, heading: str) -> str:
 
 
 def validate_cases(cases: list[Case]) -> None:
-    known_issues = read_section("README.md", "Known issues")
+    known_issues = (PROJECT_DIRECTORY / "docs/known-issues.md").read_text()
     known_issues += read_section("docs/players.md", "Limits of unmodified players")
     for case in cases:
         if not (CASE_DIRECTORY / case.command[0]).is_file():

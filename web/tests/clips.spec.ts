@@ -5,6 +5,7 @@ import type { Cluster } from "./support/cluster";
 import { test } from "./support/fixtures";
 import type { Player } from "./support/player";
 import { type ProcessSet, runProgram } from "./support/processes";
+import { startPrefixProxy } from "./support/proxies";
 
 const PLAYERS = [
   { kind: "hls.js", file: "master.m3u8" },
@@ -61,6 +62,20 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       expect(await listSegments(player)).toEqual([30, 31, 32]);
       expect((await player.getState()).durationSeconds).toBeCloseTo(6, 0);
       await player.page.close();
+    });
+    await test.step("behind a path prefix", async () => {
+      const baseUrl = `${await startPrefixProxy(cluster, processes)}/live/${stream}/${file}`;
+      const clip = await openPlayer(kind, `${baseUrl}?start=${getTime(30)}&end=${getTime(32)}`);
+      const startOver = await openPlayer(kind, `${baseUrl}?start=${getTime(20)}`);
+      await clip.waitUntil(({ playedSeconds }) => playedSeconds > 5);
+      await startOver.playFor(5);
+      expect(await listSegments(clip)).toEqual([30, 31, 32]);
+      expect((await listSegments(startOver)).slice(0, 3)).toEqual([20, 21, 22]);
+      for (const player of [clip, startOver]) {
+        const urls = (await player.getState()).urls.filter((url) => /\/(live\/|time)/.test(url));
+        expect(urls.filter((url) => !new URL(url).pathname.startsWith("/video/"))).toEqual([]);
+        await player.page.close();
+      }
     });
     await test.step("scheduled end", async () => {
       const nowSeconds = Date.now() / 1000;

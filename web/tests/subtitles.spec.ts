@@ -1,6 +1,7 @@
 // A live captioner posts dated cues beside ffmpeg.
 
 import { expect } from "@playwright/test";
+import type { Cluster } from "./support/cluster";
 import { startEncoder } from "./support/encoder";
 import { test } from "./support/fixtures";
 import { stopProcess } from "./support/processes";
@@ -13,6 +14,27 @@ const PLAYERS = [
   ["dash.js", "manifest.mpd"],
   ["Shaka", "master.m3u8"],
 ] as const;
+const TEXT_TRACK = {
+  name: "english",
+  kind: "text",
+  bandwidth: 1000,
+  codecs: "wvtt",
+  language: "en",
+};
+
+function sendTrackRequest(
+  cluster: Cluster,
+  stream: string,
+  method: string,
+  path: string,
+  body: string,
+) {
+  return fetch(`${cluster.getNode("origin-1").http_url}/v1/streams/${stream}/tracks/${path}`, {
+    method,
+    body,
+    headers: { authorization: `Bearer ${cluster.file.ingest_token}` },
+  });
+}
 
 test("all players display subtitles across a move between providers and an encoder restart", async ({
   cluster,
@@ -20,15 +42,10 @@ test("all players display subtitles across a move between providers and an encod
   openPlayer,
 }) => {
   const sendRequest = (method: string, path: string, body: string) =>
-    fetch(`${cluster.getNode("origin-1").http_url}/v1/streams/${STREAM}/tracks/${path}`, {
-      method,
-      body,
-      headers: { authorization: `Bearer ${cluster.file.ingest_token}` },
-    });
+    sendTrackRequest(cluster, STREAM, method, path, body);
   const encoder = startEncoder(processes, cluster, STREAM, "160x90:80");
   await cluster.waitForSegment(STREAM, 2);
-  const track = { name: "english", kind: "text", bandwidth: 1000, codecs: "wvtt", language: "en" };
-  expect((await sendRequest("PUT", "english", JSON.stringify(track))).status).toBe(201);
+  expect((await sendRequest("PUT", "english", JSON.stringify(TEXT_TRACK))).status).toBe(201);
   await cluster.steerTo("a", STREAM);
   const players = await Promise.all(
     PLAYERS.map(([kind, file]) =>
@@ -57,4 +74,25 @@ test("all players display subtitles across a move between providers and an encod
     players.map((player) => player.waitUntil((state) => state.videoHeight === 108)),
   );
   await displayCue("Goal");
+});
+
+test("hls.js with subtitles plays through pauses that outlast its blocking reloads", async ({
+  cluster,
+  processes,
+  openPlayer,
+}) => {
+  const encoder = startEncoder(processes, cluster, "paused", "160x90:80");
+  await cluster.waitForSegment("paused", 2);
+  const track = JSON.stringify(TEXT_TRACK);
+  expect((await sendTrackRequest(cluster, "paused", "PUT", "english", track)).status).toBe(201);
+  const player = await openPlayer("hls.js", cluster.buildPlaybackUrl("paused", "master.m3u8"));
+  await player.selectSubtitles();
+  for (let index = 0; index < 4; index++) {
+    await player.resetState();
+    await player.waitUntil(({ urls }) => urls.some((url) => /english.*_HLS_part/.test(url)));
+    encoder.kill("SIGSTOP");
+    await new Promise((resolve) => setTimeout(resolve, 2800));
+    encoder.kill("SIGCONT");
+    await player.playFor(4);
+  }
 });

@@ -203,6 +203,10 @@ async def check_many_streams(case: Case) -> None:
 async def check_live_beside_idle_streams(case: Case) -> None:
     """1,000 abandoned streams must not delay a live one, also when a shield fails or an edge starts."""
     cluster, tracks = case.cluster, [f"v{number}" for number in range(7)]
+    # An abandoned stream counts towards the capacity for a minute.
+    cluster.add_settings("[origin]\nmax_parts_per_s = 25000")
+    await cluster.stop()
+    await cluster.start()
     stream = await case.create_stream(" ".join(tracks))
 
     async def abandon_streams(first: int) -> None:

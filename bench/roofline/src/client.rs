@@ -42,7 +42,10 @@ pub fn receive_responses(viewers: Vec<Viewer>) -> Result<()> {
     let (mut events, mut buffer) = (Events::with_capacity(256), vec![0; 256 << 10]);
     let mut open_count = clients.len();
     while open_count > 0 {
-        poll.poll(&mut events, None)?;
+        match poll.poll(&mut events, None) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => result?,
+        }
         for event in &events {
             let slot = &mut clients[event.token().0];
             if let Some(client) = slot

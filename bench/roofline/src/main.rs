@@ -1,7 +1,7 @@
 //! The roofline of an edge: a fan-out loop with no HTTP.
 //!
-//! For each viewer and part interval the server does one read, one copy, AES-128-GCM in 16 KiB
-//! records and one write, over loopback TCP. Its CPU time, kernel included, gives the number of
+//! For each viewer and part interval the server does one read, AES-128-GCM in 16 KiB records
+//! straight from the shared media, and one write. Its CPU time, kernel included, gives the number of
 //! viewers that a fully busy core would hold.
 
 mod client;
@@ -9,15 +9,22 @@ mod server;
 mod workload;
 
 use std::{
+    fs::File,
     net::{TcpListener, TcpStream},
+    os::fd::AsFd,
+    path::PathBuf,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use rustix::thread::{CpuSet, sched_setaffinity};
-use workload::{PART_INTERVAL, Viewer};
+use rustix::net::sockopt::set_socket_send_buffer_size_force;
+use rustix::thread::{CpuSet, LinkNameSpaceType, move_into_link_name_space, sched_setaffinity};
+use workload::Viewer;
+
+/// Holds the largest response, so that a paced connection does not block the loop.
+const PACED_SEND_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Parser)]
 #[command(about = "Measures the CPU time of a TLS fan-out loop with no HTTP")]
@@ -37,18 +44,19 @@ struct Arguments {
     /// The number of measured 2 s segments.
     #[arg(long, default_value_t = 8)]
     segments: usize,
+    /// The file of the network namespace from which the clients connect.
+    #[arg(long)]
+    client_namespace: Option<PathBuf>,
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let listener = TcpListener::bind("127.0.0.1:0")?;
     let create_shards =
         |cpus: &[usize]| -> Vec<_> { cpus.iter().map(|&cpu| (cpu, Vec::new())).collect() };
     let mut server_shards = create_shards(&arguments.server_cpus);
     let mut client_shards = create_shards(&arguments.client_cpus);
-    for index in 0..arguments.viewers {
-        let client_socket = TcpStream::connect(listener.local_addr()?)?;
-        let (server_socket, _) = listener.accept()?;
+    let connections = connect_clients(arguments.viewers, arguments.client_namespace)?;
+    for (index, [server_socket, client_socket]) in connections.into_iter().enumerate() {
         for (shards, socket) in [
             (&mut server_shards, server_socket),
             (&mut client_shards, client_socket),
@@ -66,8 +74,9 @@ fn main() -> Result<()> {
     let servers = spawn_pinned(server_shards, move |viewers| {
         server::send_responses(viewers, start, arguments.segments)
     });
+    thread::sleep(server::WARM_UP_DURATION.saturating_sub(start.elapsed()));
+    println!("measuring");
     let measurements = join_threads(servers)?;
-    join_threads(clients)?;
 
     let cpu_time: Duration = measurements
         .iter()
@@ -81,14 +90,35 @@ fn main() -> Result<()> {
         .iter()
         .map(|measurement| measurement.byte_count)
         .sum();
-    let seconds_per_write = cpu_time.as_secs_f64() / write_count as f64;
     let result = serde_json::json!({
-        "bytes_per_viewer_interval": byte_count as f64 / write_count as f64,
-        "cpu_us_per_viewer_interval": seconds_per_write * 1e6,
-        "viewers_per_core": PART_INTERVAL.as_secs_f64() / seconds_per_write,
+        "byte_count": byte_count,
+        "cpu_s": cpu_time.as_secs_f64(),
+        "response_count": write_count,
     });
     println!("{result}");
+    join_threads(clients)?;
     Ok(())
+}
+
+/// Returns the server's and the client's end of `count` connections from the network namespace `namespace`.
+fn connect_clients(count: usize, namespace: Option<PathBuf>) -> Result<Vec<[TcpStream; 2]>> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let connect_all = move || {
+        if let Some(path) = &namespace {
+            move_into_link_name_space(File::open(path)?.as_fd(), Some(LinkNameSpaceType::Network))?;
+        }
+        let connect_client = |_| {
+            let client_socket = TcpStream::connect(listener.local_addr()?)?;
+            let (server_socket, _) = listener.accept()?;
+            if namespace.is_some() {
+                set_socket_send_buffer_size_force(&server_socket, PACED_SEND_BUFFER_BYTES)?;
+            }
+            Ok([server_socket, client_socket])
+        };
+        (0..count).map(connect_client).collect()
+    };
+    // Only this thread changes its namespace.
+    Ok(join_threads(vec![thread::spawn(connect_all)])?.remove(0))
 }
 
 fn spawn_pinned<T: Send + 'static>(

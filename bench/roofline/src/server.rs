@@ -14,6 +14,8 @@ use crate::workload::{PART_INTERVAL, PARTS_PER_SEGMENT, RECORD_BYTES, REQUEST_BY
 
 /// Lets congestion windows and socket buffers grow before the measurement.
 const WARM_UP_SEGMENTS: usize = 2;
+pub const WARM_UP_DURATION: Duration =
+    PART_INTERVAL.saturating_mul((WARM_UP_SEGMENTS * PARTS_PER_SEGMENT) as u32);
 
 #[derive(Default)]
 pub struct Measurement {
@@ -67,13 +69,8 @@ fn read_request(viewer: &Viewer) -> Result<()> {
 fn encrypt_response(plaintext: &[u8], viewer: &mut Viewer, output: &mut Vec<u8>) -> Result<()> {
     output.clear();
     for record in plaintext.chunks(RECORD_BYTES) {
-        let (offset, nonce) = (output.len(), viewer.advance_nonce());
-        output.extend_from_slice(record);
-        let tag =
-            viewer
-                .key
-                .seal_in_place_separate_tag(nonce, Aad::empty(), &mut output[offset..])?;
-        output.extend_from_slice(tag.as_ref());
+        let nonce = viewer.advance_nonce();
+        (viewer.key).seal_out_of_place_append(nonce, Aad::empty(), record, &[], output)?;
     }
     Ok(())
 }

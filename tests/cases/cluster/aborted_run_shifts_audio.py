@@ -1,6 +1,5 @@
 """After an aborted encoder run, the next run's audio is shifted against its video for good.
 
-Promise: EN-4 (an encoder restart gives one discontinuity in all tracks), EN-10 (only a track that restarted alone is shifted).
 Trigger: an encoder restarts, and exits again after its first audio fragment, before any video. It restarts 4 s later, and this
 time its first video fragment arrives before its first audio fragment.
 Expected: all of the third run is published, with unchanged bytes.
@@ -10,7 +9,11 @@ Expected: all of the third run is published, with unchanged bytes.
 import asyncio
 import struct
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import format_segments, list_lost_segments, read_track
+from support.runner import run_case
+from support.scripted_encoder import TIMESCALE, ScriptedEncoder
 
 
 def get_start_s(body: bytes) -> float:
@@ -45,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -6,16 +6,25 @@ to the origins have 80 Mbit/s. Each asks for its audio just before its video, or
 Expected: each request gets 200. With --control, the links have no limit.
 """
 
-from history_support import *
+import asyncio
+import json
+import random
+import sys
+
+from support.cluster import Cluster
+from support.environment import IS_CONTROL
+from support.ingest import send_ingest
+from support.playlist import parse_playlist
+from support.runner import run_case
 
 SEGMENT_COUNT = 10
 PART_BYTES = 2_500_000
 LINK_BYTES_PER_S = 10_000_000
 
 
-async def run_scenario(cluster, is_control: bool) -> list[str]:
+async def run_scenario(cluster) -> list[str]:
     async def send_checked(suffix: str, method="PUT", body=b"") -> dict:
-        response = await cluster.send_ingest(f"final{suffix}", method, body)
+        response = await send_ingest(cluster, f"final{suffix}", method, body)
         assert response.is_success, f"{method} {suffix}: {response.describe()}"
         return json.loads(response.body)
 
@@ -34,14 +43,13 @@ async def run_scenario(cluster, is_control: bool) -> list[str]:
             query = f"duration_us=1000000&independent={int(index == 0)}&last={int(index == 5)}"
             await send_checked(f"/tracks/v0/parts/{msn}/{index}?{query}", body=body)
             await send_checked(f"/tracks/a0/parts/{msn}/{index}?{query}", body=random.randbytes(16_000))
-    for link in cluster.links:
-        if not is_control and link[0] in cluster.shields and link[1] in cluster.origins:
-            cluster.set_link(link, "bytes_per_s", LINK_BYTES_PER_S)
+    if not IS_CONTROL:
+        cluster.set_links(cluster.shields, cluster.origins, bytes_per_s=LINK_BYTES_PER_S)
     for name in caches:
         cluster.start_node(name)
     assert await cluster.wait_until_ready(cluster.names), "the nodes are not ready"
     playlist = await cluster.fetch_from_edge("edge-1", f"/live/final/{epoch}/v0/dvr.m3u8")
-    assert playlist.is_success and parse_playlist(playlist.get_text()).first_msn == 0, playlist.describe()
+    assert playlist.is_success and parse_playlist(playlist.body.decode()).first_msn == 0, playlist.describe()
 
     violations = []
 
@@ -59,4 +67,4 @@ async def run_scenario(cluster, is_control: bool) -> list[str]:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, edge_count=1)
+    run_case(run_scenario, Cluster(edge_count=1))

@@ -1,6 +1,5 @@
 """An encoder that was blocked while its gateway was down gets 412 for good, although it never restarted.
 
-Promise: EN-9 (a gateway restart keeps the initialization sections, and the encoder continues).
 Trigger: 6 s into a stream, the gateway is down for 19 s. ffmpeg is paused for 16 s of them, as in a connect to a host that reboots.
 Expected: the stream continues.
 --control: ffmpeg is not paused.
@@ -9,9 +8,11 @@ Expected: the stream continues.
 import asyncio
 import signal
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
-from spoolleads_support import get_option
+from support.environment import IS_CONTROL, get_option
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -34,4 +35,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,6 +1,6 @@
 """Real players must not stall. Usage: browser_players_stall.py PATTERN
 
-Promise: D4, and the measurements of docs/players.md.
+Promise: D4, in real browsers.
 Trigger: the tests of web/tests/playback.measure.ts whose titles match PATTERN, with 2 rounds of each fault.
 Expected: they pass. They need idle cores.
 """
@@ -9,7 +9,9 @@ import os
 import subprocess
 import sys
 
-from checker_support import BINARY, SetupError, run_case
+from support.environment import BINARY, SetupError
+from support.runner import run_case
+from support.scenario import create_directory
 
 
 def find_bug(directory):
@@ -22,4 +24,4 @@ def find_bug(directory):
     return "a player stalled, skipped or exceeded the latency limit" if process.returncode != 0 else None
 
 
-run_case(find_bug, has_cluster=False)
+run_case(find_bug, create_directory())

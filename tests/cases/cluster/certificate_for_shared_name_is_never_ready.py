@@ -1,6 +1,5 @@
 """An edge behind a load balancer is never ready, although its viewers accept its certificate.
 
-Promise: `/readyz` is 200 when the node can serve (docs/operations.md), and OP-8.
 Trigger: the host list has `certificate=` for video.localhost, the name of a TCP load balancer, and no `public_host`.
 Viewers use that name without steering. Needs `openssl`.
 Expected: `/readyz` is 200, as in a62ee36. --control adds the edge's address to the certificate.
@@ -8,8 +7,12 @@ Expected: `/readyz` is 200, as in a62ee36. --control adds the edge's address to 
 
 import socket
 import ssl
+import subprocess
 
-from operator_support import *
+from support.deployment import Deployment
+from support.environment import IS_CONTROL, require_condition, wait_until_blocking
+from support.procedures import ThreadedPublisher
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -19,23 +22,21 @@ def find_violations(deployment: Deployment) -> list[str]:
     subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
     edge.options += f" certificate={directory}/video.crt private_key={directory}/video.key"
     deployment.apply_changes(delay_s=0)
-    for node in deployment.nodes.values():
-        deployment.start_node(node)
-    require_condition(
-        wait_until(lambda: deployment.is_ready(deployment.nodes["shield-1"]), 30), "shield-1 is not ready"
-    )
-    publisher = Publisher(deployment)
-    require_condition(wait_until(lambda: len(publisher.parts) > 12, 15), "too few parts were published")
+    for name in deployment.nodes:
+        deployment.start_node(name)
+    require_condition(wait_until_blocking(lambda: deployment.is_ready("shield-1"), 30), "shield-1 is not ready")
+    publisher = ThreadedPublisher(deployment)
+    require_condition(wait_until_blocking(lambda: len(publisher.parts) > 12, 15), "too few parts were published")
     context = ssl.create_default_context(cafile=directory / "video.crt")
     connection = socket.create_connection((edge.host, edge.base_port), timeout=5)
     connection = context.wrap_socket(connection, server_hostname="video.localhost")
     connection.sendall(b"GET /live/final/master.m3u8 HTTP/1.1\r\nHost: video.localhost\r\n\r\n")
     require_condition(connection.recv(12) == b"HTTP/1.1 200", "the edge does not serve video.localhost")
-    is_ready = wait_until(lambda: deployment.is_ready(edge), 3)
+    is_ready = wait_until_blocking(lambda: deployment.is_ready(edge.name), 3)
     publisher.stop()
-    return [f"a verifying client gets 200, but /readyz fails: {deployment.get_status(edge)['warnings']}"] * (
+    return [f"a verifying client gets 200, but /readyz fails: {deployment.get_status(edge.name)['warnings']}"] * (
         not is_ready
     )
 
 
-run_case(find_violations)
+run_case(find_violations, Deployment())

@@ -1,7 +1,6 @@
 """A clock error makes a gateway discard the stream that an encoder began after a deletion.
 
 Usage: clock_jump_discards_stream_after_deletion.py [--control] [--origin]
-Promise: docs/gateway.md ("The gateway's clock jumps: Nothing is discarded"; a restarted encoder creates a new stream).
 Trigger: a stream is deleted while the gateway is stopped. The gateway and the next encoder start afterwards, during an
 outage of the origins, in which the gateway's clock jumps 20 s ahead and the gateway restarts.
 With `--origin` no clock jumps, but that of the
@@ -10,8 +9,16 @@ Expected: each confirmed segment of the next encoder is published. If a wrong cl
 deletion, it gets 409 `stream_deleted` and its confirmed segments are recorded.
 """
 
-from operator_procedure_support import *
-from recordings import list_unrecorded_segments
+import signal
+import subprocess
+import sys
+import time
+
+from support.deployment import ORIGINS, Deployment
+from support.environment import IS_CONTROL, require_condition, wait_until_blocking
+from support.procedures import TaggedEncoder, check_encoders, get_stream, start_nodes, stop_nodes
+from support.recordings import list_unrecorded_segments
+from support.runner import run_case
 
 CLOCK_OFFSET_S = 0 if IS_CONTROL else 20
 
@@ -30,12 +37,14 @@ def find_violations(deployment: Deployment) -> list[str]:
         start_with_clock("origin-3", FAKETIME=f"+{CLOCK_OFFSET_S}")
         deployment.require_ready()
     old_encoder = TaggedEncoder(deployment, run="old")
-    require_condition(wait_until(lambda: get_stream(deployment, "final").get("started"), 20), "no stream after 20 s")
+    require_condition(
+        wait_until_blocking(lambda: get_stream(deployment, "final").get("started"), 20), "no stream after 20 s"
+    )
     old_encoder.stop()
     time.sleep(2)
     stop_nodes(deployment, ["gateway-1"])
     options = {"path": "/v1/streams/final", "method": "DELETE", "token": deployment.read_token("admin")}
-    is_deleted = wait_until(lambda: deployment.send_cleartext("origin-3", **options).status == 200, 10)
+    is_deleted = wait_until_blocking(lambda: deployment.send_cleartext("origin-3", **options).status == 200, 10)
     require_condition(is_deleted, "DELETE did not succeed within 10 s")
     stop_nodes(deployment, ORIGINS, signal.SIGKILL)
     clock_path = deployment.directory / "clock"
@@ -61,4 +70,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return list_unrecorded_segments(deployment, new_encoder)
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,6 +1,5 @@
 """A gateway that was cut off discards its spool, although the standby that replaced it has died.
 
-Promise: EN-8 (the spool carries the stream over an outage), EN-11, EN-12.
 Trigger: two encoders feed two gateways. The active gateway cannot reach the origins for 24 s. The standby takes over, and
 is killed 6 s into the outage.
 Expected: each segment that the first gateway confirmed is published from one of the encoders, apart from 2 at each takeover.
@@ -9,14 +8,17 @@ Expected: each segment that the first gateway confirmed is published from one of
 
 import asyncio
 
-from gateway_support import *
-from spoolleads_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster, log_gateway_counters
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT = 20
 
 
 async def run_scenario(cluster) -> None:
-    link_is_open = await insert_gateway_proxy(cluster)
     active, standby = ScriptedEncoder(cluster, "a"), ScriptedEncoder(cluster, "b", gateway="gateway-2")
     await active.send_inits()
     tasks = [asyncio.create_task(active.send_segments(range(SEGMENT_COUNT)))]
@@ -27,12 +29,12 @@ async def run_scenario(cluster) -> None:
     assert (await cluster.get_gateway_counters("gateway-2")).get("standby_streams") == 1, "gateway-2 is not the standby"
     if IS_CONTROL:
         cluster.kill_node("gateway-2")
-    link_is_open.clear()
+    cluster.set_links(["gateway-1"], cluster.origins, LINK_SILENT)
     await asyncio.sleep(6)
     cluster.kill_node("gateway-2")
     await asyncio.sleep(18)
     await log_gateway_counters(cluster)
-    link_is_open.set()
+    cluster.set_links(["gateway-1"], cluster.origins)
     await asyncio.gather(*tasks)
     await cluster.wait_until_drained()
     await log_gateway_counters(cluster)
@@ -46,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2, has_gateway_proxies=True))

@@ -1,4 +1,4 @@
-"""ED-8, OP-11, PB-21: a player without PER-VARIANT-URIS follows a clone if both edges use the same port.
+"""A player without PER-VARIANT-URIS follows a clone if both edges use the same port.
 
 Trigger: provider a's two edges use the same HTTPS port, other than 443, as after `livetier init`. They are
 drained in turn while dash.js plays with steering. `--control` drains nothing.
@@ -12,21 +12,22 @@ edge-3 is down while the player joins, so that it becomes a clone and not a spar
 import asyncio
 import subprocess
 
-from audit_support import HOST, get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import run_command
+from support.environment import HOST, IS_CONTROL, get_time, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
     port = cluster.ports["edge-1"]
     for edge in cluster.edges:
-        path = cluster.directory / f"{edge}.toml"
+        path = cluster.get_config_path(edge)
         listener = f'bind = "127.0.0.2:{port}", advertise = "second-host.localhost:{port}"'
         path.write_text(path.read_text().replace(f'bind = "{HOST}:{cluster.ports["edge-3"]}"', listener))
     command = (
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - -subj /CN=edge-3"
         " -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:second-host.localhost"
     )
-    (cluster.directory / "secrets/edge-3.https.pem").write_bytes(
+    (cluster.get_machine_directory("edge-3") / "secrets/edge-3.https.pem").write_bytes(
         subprocess.run(command.split(), check=True, capture_output=True).stdout
     )
     cluster.restart_nodes(cluster.edges)
@@ -66,4 +67,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=3)
+    run_player_case(run_scenario, edge_count=3)

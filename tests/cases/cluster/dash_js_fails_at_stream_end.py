@@ -1,7 +1,6 @@
 """A live dash.js viewer gets an error event when the stream ends. No fault.
 
 Usage: dash_js_fails_at_stream_end.py [END_DELAY_SECONDS, default 0.3] [--control]
-Promise: PB-21, IN-3. V8 is the same promise for Shaka's preload hint.
 Trigger: ffmpeg exits, and `POST .../end` follows. If that is late, dash.js has requested a predicted segment, and gets 404.
 Expected: the video element reaches `ended` without an error.
 --control: dash.js only opens the stream after its end.
@@ -10,9 +9,12 @@ Expected: the video element reaches `ended` without an error.
 import asyncio
 import sys
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, run_case
-from players_support import Browser, get_edge_url, wait_for_segment
+from support.browser import Browser, get_edge_url, wait_for_segment
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 END_DELAY_S = next((float(argument) for argument in sys.argv[1:] if not argument.startswith("--")), 0.3)
 
@@ -47,4 +49,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

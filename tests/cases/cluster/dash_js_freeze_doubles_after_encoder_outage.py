@@ -1,4 +1,4 @@
-"""PB-21, D3: dash.js continues when the encoder does.
+"""dash.js continues when the encoder does.
 
 Usage: dash_js_freeze_doubles_after_encoder_outage.py [OUTAGE_SECONDS, default 45] [--control]
 Trigger: the documented ffmpeg command is killed, and started again after the outage. `--control` has an outage of 1 s.
@@ -9,8 +9,8 @@ The bug: dash.js waits out the hole between the periods in real time, so it stay
 import asyncio
 import sys
 
-from audit_support import get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
 
 OUTAGE_S = next((float(argument) for argument in sys.argv[1:] if not argument.startswith("--")), 45.0)
 FIRST_FRAME_NUMBER = 100_000
@@ -40,4 +40,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

@@ -1,6 +1,5 @@
 """After an encoder's outage of over 20 s, every dash.js viewer freezes 90 s after it first sees the new period.
 
-Promise: PB-21.
 Trigger: the documented ffmpeg command is killed for 25 s. One player crosses the outage, and one joins after it.
 Expected: both play 110 s after the restart.
 --control: the outage lasts 10 s.
@@ -8,8 +7,8 @@ Expected: both play 110 s after the restart.
 
 import asyncio
 
-from audit_support import log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, log_event
 
 FIRST_FRAME_NUMBER = 100_000
 RECORD_BUFFERS = """window.buffers = new Set(); const append = SourceBuffer.prototype.appendBuffer;
@@ -42,4 +41,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -1,6 +1,6 @@
 """dash.js freezes for good when a segment that the manifest predicted becomes a gap.
 
-Promise: PB-21, P3a, and docs/players.md (dash.js crosses an encoder restart).
+Promise: P3a.
 Trigger: the documented ffmpeg command exits after 16 s, with one audio frame in a new segment, and starts again 4 s later.
 Expected: dash.js plays the new run 20 s later.
 --control: it exits after 15 s, so both tracks end in the same segment.
@@ -10,11 +10,9 @@ import asyncio
 import shlex
 import subprocess
 
-from audit_support import HOST, get_time, log_event
-from encoder_support import wait_for_exit
-from irregular_encoders import DASH_MUXER, FIXED_GOP
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
-from run_names import create_run_path
+from support.browser import get_edge_url, run_player_case, wait_for_segment
+from support.environment import HOST, IS_CONTROL, create_run_path, get_time, log_event
+from support.ffmpeg import DASH_MUXER, FIXED_GOP, wait_for_exit
 
 FIRST_FRAME_NUMBER = 100_000
 
@@ -52,4 +50,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

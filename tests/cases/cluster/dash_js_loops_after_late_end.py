@@ -1,4 +1,4 @@
-"""PB-21, IN-3, P2a: dash.js plays a stream's last frames once, and ends.
+"""dash.js plays a stream's last frames once, and ends.
 
 Trigger: ffmpeg gets SIGTERM just after a segment's first part, and `end` follows 8 s later. `--control` waits 2 s.
 Expected: dash.js fires `ended` within 15 s of `end`, and shows no frame twice.
@@ -8,9 +8,9 @@ The bug: it replays the last half second every 2 s.
 import asyncio
 import itertools
 
-from audit_support import get_time, log_event
 from players_skip_rest_of_segment_after_outage import wait_for_next_part
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, send_to_origin, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -24,7 +24,7 @@ async def run_scenario(cluster, browser) -> None:
     start = get_time()
     encoder.terminate()
     await asyncio.sleep(2 if IS_CONTROL else 8)
-    response = await send_to_origin(cluster, "POST", "/v1/streams/final/end")
+    response = await cluster.send_to_origin("/v1/streams/final/end", "POST")
     assert response.is_success, response.describe()
     await asyncio.sleep(15)
     observation, description = await player.get_observation(start), await player.describe(start)
@@ -38,4 +38,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

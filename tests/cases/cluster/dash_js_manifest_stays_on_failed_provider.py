@@ -1,4 +1,4 @@
-"""D5, PB-21: with one provider stopped, a steered dash.js still crosses an encoder restart.
+"""With one provider stopped, a steered dash.js still crosses an encoder restart.
 
 Trigger: the only edge of the provider in use is killed. dash.js moves to the other provider and plays
 on. 12 s later the encoder restarts without a delay. `--control` leaves the edge running.
@@ -9,8 +9,8 @@ for 20 s or more, and then stutters.
 
 import asyncio
 
-from audit_support import get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -42,4 +42,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

@@ -1,4 +1,4 @@
-"""PB-21: a playing dash.js loads the only audio or video of a restarted encoder, however late that starts.
+"""A playing dash.js loads the only audio or video of a restarted encoder, however late that starts.
 
 Usage: dash_js_misses_late_track_of_restart.py [audio|video] [--helpers] [--control]
 Trigger: the encoder restarts, and sends that track only from its seventh segment on. With `--control`, from its first.
@@ -9,10 +9,11 @@ The cause: `Stream.updateData` adds no media type to a period that the manifest 
 import asyncio
 import sys
 
-from audit_support import get_time, log_event
-from file_encoder import FileEncoder, encode_segments
-from gateway_support import IS_CONTROL, run_case
-from players_support import Browser, get_edge_url, wait_for_segment
+from support.browser import Browser, get_edge_url, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
+from support.file_encoder import FileEncoder, encode_segments
+from support.gateway import GatewayCluster
+from support.runner import run_case
 
 LATE_TRACK = "video" if "video" in sys.argv else "audio"
 FIRST_RUN_SEGMENT_COUNT, LATE_SEGMENT_COUNT = 7, 0 if IS_CONTROL else 6
@@ -42,4 +43,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

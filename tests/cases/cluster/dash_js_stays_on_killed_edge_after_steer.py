@@ -1,6 +1,6 @@
 """dash.js freezes for good if its edge is killed while the other provider has a weight of 0.
 
-Promise: PB-21, ED-8 and D5.
+Promise: D5.
 Trigger: a steered dash.js is moved from provider a to b. Then b's edge is killed.
 Expected: 65 s later it plays.
 --control: provider a keeps a weight of 1.
@@ -10,8 +10,9 @@ import asyncio
 import collections
 from urllib.parse import urlsplit
 
-from audit_support import get_time, log_event
-from players_support import IS_CONTROL, run_command, run_player_audit, start_encoder, wait_for_segment
+from support.browser import run_player_case, start_encoder, wait_for_segment
+from support.cluster import run_command
+from support.environment import IS_CONTROL, get_time, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -38,4 +39,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

@@ -1,4 +1,4 @@
-"""PB-21: live, steered and rewound DASH players continue soon after each outage of the encoder.
+"""Live, steered and rewound DASH players continue soon after each outage of the encoder.
 
 Usage: dash_players_cross_encoder_outages.py [OUTAGE_SECONDS...] [--shaka] [--two-edges]
 Trigger: the documented ffmpeg command is killed for each outage. In every second restart, its video starts 1.2 s late,
@@ -9,9 +9,9 @@ Expected: every player shows the new run within 12 s, also when it has rewound t
 import asyncio
 import sys
 
-from audit_support import get_time, log_event
-from players_support import get_edge_url, run_player_audit, send_to_origin, wait_for_segment
 from restart_with_late_track_breaks_players import start_encoder
+from support.browser import get_edge_url, run_player_case, wait_for_segment
+from support.environment import get_time, log_event
 
 OUTAGES_S = [float(argument) for argument in sys.argv[1:] if not argument.startswith("--")] or [0, 22]
 FRAMES_PER_RUN = 100_000
@@ -50,7 +50,7 @@ async def run_scenario(cluster, browser) -> None:
     start = get_time()
     encoder.terminate()
     await asyncio.sleep(1)
-    response = await send_to_origin(cluster, "POST", "/v1/streams/final/end")
+    response = await cluster.send_to_origin("/v1/streams/final/end", "POST")
     assert response.is_success, response.describe()
     deadline = get_time() + WATCH_DURATION_S + 60
     for player in players[:2]:
@@ -61,4 +61,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=2 if "--two-edges" in sys.argv else 1)
+    run_player_case(run_scenario, edge_count=2 if "--two-edges" in sys.argv else 1)

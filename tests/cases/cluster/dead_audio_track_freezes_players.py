@@ -8,8 +8,8 @@ import asyncio
 import subprocess
 import sys
 
-from audit_support import HOST, get_time, log_event
-from players_support import get_edge_url, run_player_audit, wait_for_segment
+from support.browser import get_edge_url, run_player_case, wait_for_segment
+from support.environment import HOST, get_time, log_event
 
 PLAYERS = sys.argv[1:] or ["hls.js", "shaka", "dash.js"]
 AUDIO_END_S = 16
@@ -50,4 +50,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

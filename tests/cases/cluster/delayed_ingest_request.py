@@ -10,9 +10,13 @@ The client follows docs/ingest-api.md: after no reply it sends the same request 
 
 import asyncio
 import json
+import random
 import sys
 
-from audit_support import *
+from support.cluster import LINK_SILENT, Cluster
+from support.playlist import parse_playlist
+from support.publisher import Publisher
+from support.runner import run_case
 
 
 async def run_trial(cluster, operation, fault, should_close, trial_index) -> None:
@@ -99,4 +103,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, edge_count=1)
+    run_case(run_scenario, Cluster(edge_count=1))

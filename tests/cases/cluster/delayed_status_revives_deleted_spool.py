@@ -1,6 +1,6 @@
 """A deleted stream returns with its spooled media, if the gateway's status request is delayed.
 
-Promise: P1c; docs/gateway.md ("The stream's spooled media is discarded"). A remainder of G58.
+Promise: P1c.
 Trigger: the gateway is cut off from the origins. Each encoder restarts, sends one confirmed segment, and stops. The
 operator then deletes the streams, and the link returns. Each stream has another phase.
 Expected: each stream stays deleted.
@@ -9,8 +9,12 @@ Expected: each stream stays deleted.
 
 import asyncio
 
-from gateway_support import *
-from spoolleads_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -26,18 +30,17 @@ async def run_scenario(cluster) -> None:
         await asyncio.sleep(0.5)
         assert (await cluster.send_to_origin(f"/v1/streams/{stream}", "DELETE", "admin")).is_success
 
-    link_is_open = await insert_gateway_proxy(cluster)
     streams = [f"final-{index}" for index in range(10)]
     await asyncio.gather(*[send_run(stream, "first", 3) for stream in streams])
     await cluster.wait_until_drained()
-    link_is_open.clear()
+    cluster.set_links(["gateway-1"], cluster.origins, LINK_SILENT)
     await asyncio.gather(*[restart_and_delete(index, stream) for index, stream in enumerate(streams)])
     await asyncio.sleep(3)
     if IS_CONTROL:
         cluster.kill_node("gateway-1")
         await asyncio.sleep(0.5)
         cluster.start_node("gateway-1")
-    link_is_open.set()
+    cluster.set_links(["gateway-1"], cluster.origins)
     await asyncio.sleep(15)
     for stream in streams:
         if (await cluster.send_to_origin(f"/v1/streams/{stream}", "GET")).is_success:
@@ -46,4 +49,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster(has_gateway_proxies=True))

@@ -1,6 +1,5 @@
 """A deleted stream is on air again within seconds, if one track of its running encoder started late or restarted alone.
 
-Promise: docs/gateway.md ("A running encoder gets 409 `stream_deleted` until it restarts"); a remainder of C14.
 Trigger: the video track joins 10 s after the audio, or stops for about 10 s and restarts alone. Later, DELETE.
 The result depends on the phase, so the script uses 8 streams.
 Expected: each stream stays deleted.
@@ -9,7 +8,11 @@ Expected: each stream stays deleted.
 
 import asyncio
 
-from gateway_support import *
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def check_deletion(cluster, kind: str, phase_s: float) -> None:
@@ -43,4 +46,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

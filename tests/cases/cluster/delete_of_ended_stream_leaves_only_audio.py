@@ -1,6 +1,5 @@
 """Deleting an ended stream, as the gateway's error advises, puts the next event on air without video.
 
-Promise: docs/gateway.md (a running encoder is either refused until it restarts, or creates the new stream).
 Trigger: a 6 s stream is ended. The same ffmpeg command starts again at once and gets 409. The operator deletes the stream.
 Expected: the new stream has video, or does not exist.
 --control: the stream is deleted before the second ffmpeg starts.
@@ -8,9 +7,11 @@ Expected: the new stream has video, or does not exist.
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
-from spoolleads_support import get_option
+from support.environment import IS_CONTROL, get_option
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -31,4 +32,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,6 +1,6 @@
 """Spooled media of a deleted stream opens the next stream of that name, if the encoder had restarted during the outage.
 
-Promise: P1c (never on a later stream of the same name); docs/gateway.md ("The stream's spooled media is discarded"). A remainder of G15.
+Promise: P1c.
 Trigger: the encoder restarts during an outage of the origins, and stops. The gateway is stopped with its spool.
 The operator deletes the stream, and starts the gateway for the next event.
 Expected: the new stream has only the new encoder's media.
@@ -9,8 +9,12 @@ Expected: the new stream has only the new encoder's media.
 
 import asyncio
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -38,4 +42,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,5 @@
 """The deletion of an ended stream discards the next encoder's confirmed segment, and refuses that encoder until it restarts.
 
-Promise: docs/gateway.md, an encoder that starts on an ended stream during an outage "opens a new stream once the
-ended one is deleted or expires"; docs/encoders.md, after `unknown_definition` the media "is published if it fits".
 Trigger: a gateway that has never looked the stream up is cut off from the origins. The encoder repeats its first
 request after each 503. The operator deletes the ended stream, and the link returns.
 Expected: all segments open a new stream. `--control` deletes the ended stream before the encoder starts.
@@ -9,8 +7,12 @@ Expected: all segments open a new stream. `--control` deletes the ended stream b
 
 import asyncio
 
-from gateway_support import IS_CONTROL, GatewayCluster, ScriptedEncoder, log_event, read_tags, run_case
-from spoolleads_support import insert_gateway_proxy
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT = 4
 
@@ -25,7 +27,6 @@ async def run_scenario(cluster: GatewayCluster) -> None:
     async def delete_stream() -> None:
         assert (await cluster.send_to_origin("/v1/streams/final", "DELETE", "admin")).is_success
 
-    link_is_open = await insert_gateway_proxy(cluster, "gateway-2")
     first, second = ScriptedEncoder(cluster, "a"), ScriptedEncoder(cluster, "b", gateway="gateway-2")
     await first.send_inits()
     await first.send_segments(range(3))
@@ -33,14 +34,14 @@ async def run_scenario(cluster: GatewayCluster) -> None:
     assert (await cluster.send_to_origin("/v1/streams/final/end?force=true", "POST")).is_success
     if IS_CONTROL:
         await delete_stream()
-    link_is_open.clear()
+    cluster.set_links(["gateway-2"], cluster.origins, LINK_SILENT)
     await second.send_inits()
     uploads = asyncio.gather(*(send_with_retries(second, track) for track in second.tracks))
     await asyncio.sleep(6)
     if not IS_CONTROL:
         await delete_stream()
     await asyncio.sleep(1)
-    link_is_open.set()
+    cluster.set_links(["gateway-2"], cluster.origins)
     await uploads
     await asyncio.sleep(7)
     log_event(f"statuses={second.statuses}")
@@ -49,4 +50,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2, has_gateway_proxies=True))

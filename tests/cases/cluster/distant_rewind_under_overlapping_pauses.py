@@ -6,8 +6,13 @@ shield and one origin are paused. Each origin is tried in turn.
 Expected: every request gets 200. With --control, no node is paused.
 """
 
-from audit_support import *
-from delivery_support import *
+import asyncio
+
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, log_event
+from support.publisher import Publisher
+from support.runner import run_case
+from support.viewer import check_media
 
 
 async def run_scenario(cluster) -> None:
@@ -35,4 +40,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, edge_count=1)
+    run_case(run_scenario, Cluster(edge_count=1))

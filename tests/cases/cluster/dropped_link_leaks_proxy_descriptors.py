@@ -1,11 +1,12 @@
 """The harness's proxy must release a connection that its viewer has closed during a `drop`.
 
-Promise: FL-8 ("Each fault and selector acts as listed"). A large run otherwise dies at the open-file limit.
 Trigger: the links of 300 viewers are dropped for 25 s, so the viewers abandon their connections and open new ones.
 Expected: the harness has at most 2 descriptors for each of the fleet's, and 200 for the links between nodes.
 """
 
-from checker_support import SetupError, run_case, run_scenario
+from support.environment import SetupError
+from support.runner import run_case
+from support.scenario import create_directory, run_scenario
 
 SCENARIO = """duration_s = 32
 [topology]
@@ -33,4 +34,4 @@ def find_bug(directory):
         return f"peak_descriptors is {counts['harness']} in the harness and {counts['fleet']} in the fleet"
 
 
-run_case(find_bug, has_cluster=False)
+run_case(find_bug, create_directory())

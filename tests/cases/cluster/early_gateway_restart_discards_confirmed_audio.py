@@ -1,6 +1,5 @@
 """After a gateway restart in a stream's first segment, the next audio segment gets 200 and is discarded.
 
-Promise: docs/encoders.md (a request gets 200 only if each of its fragments is stored for publication).
 Trigger: the gateway is killed 1.2 s into a new stream, and restarted at once.
 Expected: every confirmed segment is published.
 --control: the restart comes after 5.2 s.
@@ -8,7 +7,11 @@ Expected: every confirmed segment is published.
 
 import asyncio
 
-from gateway_support import IS_CONTROL, GatewayCluster, ScriptedEncoder, list_lost_segments, read_tags, run_case
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -26,4 +29,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

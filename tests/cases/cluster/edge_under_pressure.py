@@ -19,7 +19,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from checker_support import BINARY, IS_CONTROL, Result, SetupError, VoidRun, run_case, run_scenario
+from support.environment import BINARY, IS_CONTROL, SetupError, VoidRun
+from support.runner import run_case
+from support.scenario import Result, create_directory, run_scenario
 
 MIN_STALL_FREE_PERCENT = 99
 CONSTANT_QUOTA = '[[fault]]\nkind = "cpu-limit"\ntarget = "edge-1"\nat_s = 11.5\ncpu_cores = 0.16\n'
@@ -92,4 +94,4 @@ def find_bug(directory):
     return description if percent < MIN_STALL_FREE_PERCENT or any(counts.values()) else None
 
 
-run_case(find_bug, has_cluster=False)
+run_case(find_bug, create_directory())

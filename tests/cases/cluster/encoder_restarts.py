@@ -9,8 +9,10 @@ import asyncio
 import shutil
 import subprocess
 
-from audit_support import *
-from run_names import create_run_path
+from support.cluster import LINK_SILENT, Cluster
+from support.environment import HOST, create_run_path, log_event
+from support.playlist import parse_playlist
+from support.runner import run_case
 
 
 def start_encoder(cluster, width: int) -> subprocess.Popen:
@@ -104,4 +106,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, has_gateway=True)
+    run_case(run_scenario, Cluster(gateway_count=1))

@@ -8,7 +8,9 @@ Expected: at least 99.5% of the viewers never stall.
 
 from pathlib import Path
 
-from checker_support import IS_CONTROL, SetupError, run_case, run_scenario
+from support.environment import IS_CONTROL, SetupError
+from support.runner import run_case
+from support.scenario import create_directory, run_scenario
 
 
 def find_bug(directory):
@@ -20,4 +22,4 @@ def find_bug(directory):
         return f"stall_free_percent={percent:.1f}"
 
 
-run_case(find_bug, has_cluster=False)
+run_case(find_bug, create_directory())

@@ -1,6 +1,5 @@
 """`end` without `force` discards up to 4 confirmed segments of each track, if a running encoder uploads whole segments.
 
-Promise: EN-8; docs/gateway.md ("The origin first waits until the gateways have published their backlog").
 Trigger: an outage of 8 s, and `end` as soon as it is over. The encoder still runs. Each stream has another phase.
 Expected: every segment that was confirmed before `end` was sent is published.
 --control: the encoder stops before `end`.
@@ -8,8 +7,12 @@ Expected: every segment that was confirmed before `end` was sent is published.
 
 import asyncio
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -42,4 +45,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

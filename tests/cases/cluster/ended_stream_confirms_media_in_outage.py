@@ -1,12 +1,16 @@
 """A gateway confirms media for a stream that ended earlier, and discards it after an outage of the origins.
 
-Promise: docs/gateway.md: "Media that cannot be published gets an error instead." No listed exception covers this.
 Trigger: the encoder stops, the operator ends the stream, and an encoder starts on that name while the origins are down.
 After the 409, the operator deletes the stream, as its message says. `--control` has no outage.
 Expected: each segment that got 200 is published.
 """
 
-from operator_procedure_support import *
+import time
+
+from support.deployment import ORIGINS, Deployment
+from support.environment import IS_CONTROL, require_condition
+from support.procedures import TaggedEncoder, check_encoders, start_nodes, stop_nodes
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -34,4 +38,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return check_encoders(deployment, [encoder])
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

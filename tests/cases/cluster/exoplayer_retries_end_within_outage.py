@@ -8,18 +8,20 @@ Expected: one of the four requests for the multivariant playlist succeeds.
 
 import asyncio
 
-from added_track_support import create_stream, publish_parts, run_case
+from support.cluster import LINK_RESET, Cluster
+from support.environment import IS_CONTROL
+from support.ingest import create_stream, publish_parts
+from support.runner import run_case
 
 RETRY_DELAYS_S = (0, 1, 2)
 
 
-async def run_scenario(cluster, is_control):
+async def run_scenario(cluster):
     await create_stream(cluster, "match", ["v0"])
     await publish_parts(cluster, "match", ["v0"], range(12))
-    link = ("edge-1", "shield-1")
-    cluster.set_link(link, "is_refusing", True)
+    cluster.set_links(cluster.edges, cluster.shields, LINK_RESET)
     await asyncio.sleep(2)
-    asyncio.get_running_loop().call_later(0.5 if is_control else 5, cluster.set_link, link, "is_refusing", False)
+    asyncio.get_running_loop().call_later(0.5 if IS_CONTROL else 5, cluster.set_links, cluster.edges, cluster.shields)
     for delay_s in (0, *RETRY_DELAYS_S):
         await asyncio.sleep(delay_s)
         if (response := await cluster.fetch_from_edge("edge-1", "/live/match/master.m3u8")).is_success:
@@ -28,4 +30,4 @@ async def run_scenario(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, shield_count=1, edge_count=1)
+    run_case(run_scenario, Cluster(shield_count=1, edge_count=1))

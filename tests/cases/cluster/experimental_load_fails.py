@@ -8,7 +8,9 @@ Expected: the verdict "passed". A void run exits with 3.
 import sys
 from pathlib import Path
 
-from checker_support import SetupError, VoidRun, run_case, run_scenario
+from support.environment import SetupError, VoidRun
+from support.runner import run_case
+from support.scenario import create_directory, run_scenario
 
 DIRECTORIES = ["scenarios", "bench", "experiments/*"]
 
@@ -23,4 +25,4 @@ def find_bug(directory):
     return " ".join(result.report["reasons"])
 
 
-run_case(find_bug, has_cluster=False)
+run_case(find_bug, create_directory())

@@ -1,7 +1,5 @@
 """An edge's certificate chain has an intermediate certificate that expires before the leaf.
 
-Promise: OP-16. `livetier_certificate_expiry_timestamp_seconds` is "the earliest expiry of a certificate in use",
-and `LivetierCertificateExpiring` fires 21 days before it.
 Trigger: the served chain has a leaf for 90 days and an intermediate for 2 days. `--control` exchanges the lifetimes.
 Expected: the metric is at most 21 days ahead.
 """
@@ -10,7 +8,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from operator_support import IS_CONTROL, Deployment, log_event, run_case
+from support.deployment import Deployment
+from support.environment import IS_CONTROL, log_event
+from support.runner import run_case
 
 
 def create_certificate(directory: Path, name: str, lifetime_days: int, issuer: str | None) -> None:
@@ -35,9 +35,9 @@ def find_violations(deployment: Deployment) -> list[str]:
     )
     edge.options += f" certificate={directory}/chain.pem private_key={directory}/leaf.key"
     deployment.start_cluster()
-    remaining_days = (deployment.get_metrics(edge)["certificate_expiry_timestamp_seconds"] - time.time()) / 86400
+    remaining_days = (deployment.get_metrics(edge.name)["certificate_expiry_timestamp_seconds"] - time.time()) / 86400
     log_event(f"the metric is {remaining_days:.1f} days ahead")
     return [f"the chain expires in 2 days, and the metric says {remaining_days:.0f}"] * (remaining_days > 21)
 
 
-run_case(find_violations)
+run_case(find_violations, Deployment())

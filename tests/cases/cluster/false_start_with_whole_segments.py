@@ -1,7 +1,5 @@
 """A false start of an encoder with whole segments sets a part target that refuses all its later runs.
 
-Promise: docs/encoders.md, the part target comes from "the media up to the first complete segment", and an encoder restart
-gives one discontinuity. A variant of G43.
 Trigger: ffmpeg with one fragment in each 2 s segment stops after 1.2 s, and starts 7 s later with the same settings.
 Expected: all 456 frames. `--control` restarts it after 2 s.
 """
@@ -9,8 +7,11 @@ Expected: all 456 frames. `--control` restarts it after 2 s.
 import asyncio
 import json
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, run_case
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 OPTIONS = "-streaming 0 -ldash 0 -frag_type none -format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative"
 
@@ -29,4 +30,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

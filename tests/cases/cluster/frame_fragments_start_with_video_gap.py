@@ -1,13 +1,15 @@
 """With one fragment per frame, a new stream's video starts with a gap, one number after its audio. No fault.
 
-Promise: docs/encoders.md (video sets the boundaries, and one number means one media time in all tracks).
 Trigger: the documented ffmpeg command with B-frames and `-frag_type every_frame`.
 Expected: no gap.
 --control: the documented fragment duration.
 """
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, read_track, run_case
+from support.environment import IS_CONTROL
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples, read_track
+from support.runner import run_case
 
 OPTIONS = (
     "-format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative -x264-params bframes=3:b-adapt=0"
@@ -24,4 +26,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

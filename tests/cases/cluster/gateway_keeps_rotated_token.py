@@ -1,6 +1,5 @@
 """The documented rotation of the ingest token, under a live encoder with a token of its own.
 
-Promise: SE-7, CF-2 (tokens apply within 1 s) and OP-16.
 Trigger: `token create --save`, apply, revoke the old token, apply. `--control` restarts the gateway before the
 revocation.
 Expected: the gateway uses the new token before the old one is revoked, so no upload gets 401, and the critical
@@ -10,22 +9,17 @@ alert `LivetierEncoderRejected` (`livetier_rejected_encoders > 0`) does not fire
 import json
 import time
 
-from operator_support import (
-    CONFIG_ARGUMENTS,
-    IS_CONTROL,
-    Deployment,
-    log_event,
-    require_condition,
-    run_case,
-    wait_until,
-)
+from support.deployment import CONFIG_ARGUMENTS, Deployment
+from support.environment import IS_CONTROL, log_event, require_condition, wait_until_blocking
+from support.ffmpeg import start_audio_encoder
+from support.runner import run_case
 
 SAMPLE_INTERVAL_S = 0.25
 
 
 def find_violations(deployment: Deployment) -> list[str]:
     deployment.start_cluster()
-    gateway = deployment.nodes["gateway-1"]
+    gateway = "gateway-1"
     tokens = json.loads(deployment.run_command("token", "list", "--json", *CONFIG_ARGUMENTS).stdout)
     old_id = next(token["id"] for token in tokens if token["scope"] == "ingest")
     encoder_token = deployment.run_command("token", "create", "--stream", "final", *CONFIG_ARGUMENTS).stdout.strip()
@@ -33,9 +27,10 @@ def find_violations(deployment: Deployment) -> list[str]:
     deployment.apply_changes()
     if IS_CONTROL:
         deployment.restart_node(gateway)
-    deployment.start_encoder("final", encoder_token)
+    start_audio_encoder(deployment, "final", encoder_token)
     require_condition(
-        wait_until(lambda: (deployment.get_live_position("final") or (0, 0)) > (1, 0), 30), "the stream is not live"
+        wait_until_blocking(lambda: (deployment.get_live_position("final") or (0, 0)) > (1, 0), 30),
+        "the stream is not live",
     )
     deployment.run_command("token", "revoke", old_id, *CONFIG_ARGUMENTS)
     deployment.apply_changes(delay_s=0)
@@ -51,4 +46,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     )
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,6 +1,5 @@
 """A gateway that is paused while it reads a backlog drops fragments that it then confirms.
 
-Promise: EN-7 (segments that arrive out of order are published once, in order), EN-12.
 Trigger: one stream of 7 tracks is sent in real time. The gateway is stopped with SIGSTOP for 5 s, runs for 20 ms, and is
 stopped for 1 s more. That happens 3 times. No request is lost, and each has been sent in order.
 `encoder=ffmpeg` uses ffmpeg. `streams=40 videos=2 bytes=100 second_pause_s=0` needs no second pause.
@@ -11,8 +10,11 @@ Expected: every segment that got 200 is published whole.
 
 import asyncio
 
-from gateway_support import *
-from spoolleads_support import *
+from support.environment import IS_CONTROL, get_option, log_event
+from support.gateway import GatewayCluster, log_gateway_counters
+from support.published import format_segments, list_lost_segments, read_track, summarize_frames
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT, STREAM_COUNT, VIDEO_COUNT = 19, get_option("streams", 1), get_option("videos", 6)
 
@@ -76,4 +78,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, settings=f"[gateway]\nreorder_timeout_ms = {get_option('reorder_ms', 300)}")
+    run_case(run_scenario, GatewayCluster(settings=f"[gateway]\nreorder_timeout_ms = {get_option('reorder_ms', 300)}"))

@@ -1,20 +1,24 @@
 """Two replaced origins return together, and acknowledge the media of a gateway that missed the new configuration.
 
-Promise: docs/origin.md: "Once the new one has joined, a process that runs or boots on the old machine has no vote,
-even beside a peer with the old configuration."
 Trigger: two origins are paused and replaced, `recover` runs, and they resume. The gateway gets the new files 14 s
 later. With `--control` it gets them with the other nodes.
 Expected: each segment that got 200 after the recovery is published.
 """
 
-from operator_procedure_support import *
+import signal
+import time
+
+from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
+from support.environment import IS_CONTROL
+from support.procedures import TaggedEncoder, check_encoders, log_command, start_nodes
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
     deployment.start_cluster()
     encoder = TaggedEncoder(deployment)
     time.sleep(5)
-    previous_processes = [deployment.get_process(deployment.nodes[name]) for name in ORIGINS[:2]]
+    previous_processes = [deployment.processes[name] for name in ORIGINS[:2]]
     for process in previous_processes:
         process.send_signal(signal.SIGSTOP)
     for name in ORIGINS[:2]:
@@ -30,7 +34,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     for process in previous_processes:
         process.send_signal(signal.SIGCONT)
     time.sleep(4)
-    deployment.restart_node(deployment.nodes["origin-3"])
+    deployment.restart_node("origin-3")
     time.sleep(10)
     log_command(deployment, "status", "--check")
     deployment.distribute_files()
@@ -40,4 +44,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return check_encoders(deployment, [encoder])
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

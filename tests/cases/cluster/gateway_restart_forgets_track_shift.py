@@ -1,12 +1,15 @@
 """After one track has restarted alone, every later gateway restart turns several more confirmed segments into gaps.
 
-Promise: EN-9 and docs/encoders.md ("Media sent while it is down is lost, up to the next segment"), BR-4.
 Trigger: the audio encoder restarts alone, and is merged. Later the gateway restarts between two segments.
 Expected: every segment that gets 200 after the gateway's restart is published.
 --control: the audio encoder does not restart.
 """
 
-from gateway_support import *
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -30,4 +33,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

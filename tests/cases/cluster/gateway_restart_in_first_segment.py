@@ -1,6 +1,5 @@
 """A gateway restart during a new stream's first segment defines the stream from that truncated segment (a variant of M1).
 
-Promise: EN-9; a gateway restart costs the interrupted segment and one discontinuity.
 Trigger: the gateway is killed and started once part_count=2 parts of the first segment are stored.
 Expected: the stream has both tracks and 2 s segments that start with key frames.
 --control: the restart is 4 s later.
@@ -9,10 +8,11 @@ Expected: the stream has both tracks and 2 s segments that start with key frames
 import asyncio
 import json
 
-from audit_support import wait_until
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
-from spoolleads_support import get_option, restart_gateway
+from support.environment import IS_CONTROL, get_option, wait_until
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster, restart_gateway
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -36,4 +36,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,6 +1,6 @@
 """After a gateway restart, the next period is dated before the previous one.
 
-Promise: PB-20 (one period per discontinuity, in order), P2b; RFC 8216 section 6.2.1 forbids ambiguous dates.
+Promise: P2b.
 Trigger: the encoder delivers its first 12 s at once, as after buffering, so dates run ahead of the clock. Later the encoder
 restarts, which keeps the dates in order, and then the gateway restarts.
 Expected: each period starts after the previous one.
@@ -10,7 +10,10 @@ Expected: each period starts after the previous one.
 import asyncio
 import re
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -35,4 +38,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

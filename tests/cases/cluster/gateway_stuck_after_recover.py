@@ -1,6 +1,5 @@
 """A gateway's stream after `recover`, when the lost parts end at a segment boundary.
 
-Promise: OP-14 (`recover --accept-data-loss` resumes) and OP-17 (each runbook action resolves its symptom).
 Trigger: origin-3 is down for 6 s. The other two then lose their disks, at an instant at which the next part
 of the stream is part 0 of a segment (1 instant in 6). All three start, and the operator follows the runbook.
 `--control` loses the disks in the middle of a segment.
@@ -10,31 +9,35 @@ Expected: the stream advances again, with a discontinuity if necessary.
 import shutil
 import time
 
-from operator_support import *
+from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
+from support.environment import IS_CONTROL, log_event, require_condition, wait_until_blocking
+from support.ffmpeg import start_audio_encoder
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
     deployment.start_cluster()
-    deployment.start_encoder("final", deployment.read_token("ingest"))
+    start_audio_encoder(deployment, "final", deployment.read_token("ingest"))
     require_condition(
-        wait_until(lambda: (deployment.get_live_position("final") or (0, 0)) > (1, 0), 20), "the stream did not start"
+        wait_until_blocking(lambda: (deployment.get_live_position("final") or (0, 0)) > (1, 0), 20),
+        "the stream did not start",
     )
-    deployment.stop_node(deployment.nodes["origin-3"])
+    deployment.stop_node("origin-3")
     time.sleep(6)
     next_part = 3 if IS_CONTROL else 0
     for expected_part in ((next_part + 4) % 6, next_part):
         require_condition(
-            wait_until(lambda: deployment.get_live_position("final")[1] == expected_part, 20),
+            wait_until_blocking(lambda: deployment.get_live_position("final")[1] == expected_part, 20),
             f"no next_part={expected_part}",
         )
     time.sleep(0.05)
     lost_position = deployment.get_live_position("final")
     for name in ORIGINS[:2]:
-        deployment.stop_node(deployment.nodes[name])
-        shutil.rmtree(deployment.get_machine_directory(deployment.nodes[name]) / "data")
+        deployment.stop_node(name)
+        shutil.rmtree(deployment.get_machine_directory(name) / "data")
     require_condition(lost_position[1] == next_part, f"the disks were lost at {lost_position}")
     for name in ORIGINS:
-        deployment.start_node(deployment.nodes[name])
+        deployment.start_node(name)
     time.sleep(1)
     log_event(
         f"disks lost at {lost_position}; {deployment.run_command('recover', '--accept-data-loss', *CONFIG_ARGUMENTS).stdout.strip()}"
@@ -49,9 +52,9 @@ def find_violations(deployment: Deployment) -> list[str]:
         f"status --check exited with {status.returncode}; problems: {[line for line in status.stdout.splitlines() if 'Problem' in line]}"
     )
     log_event(
-        f"position {first_position} -> {last_position} in 20 s; gateway: {deployment.get_status(deployment.nodes['gateway-1'])['encoders']}"
+        f"position {first_position} -> {last_position} in 20 s; gateway: {deployment.get_status('gateway-1')['encoders']}"
     )
     return [f"the stream stayed at {last_position} for 30 s after the recovery"] * (first_position == last_position)
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -8,8 +8,10 @@ The bug: it reloads the manifest for ever and shows no frame.
 import asyncio
 import subprocess
 
-from audit_support import log_event, run_audit
-from players_support import IS_CONTROL, get_edge_url, start_encoder, wait_for_segment
+from support.browser import get_edge_url, start_encoder, wait_for_segment
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, log_event
+from support.runner import run_case
 
 FRAME_BYTES = 40
 VIDEO_SINK = "videoconvert ! videoscale ! video/x-raw,format=GRAY8,width=20,height=2 ! fdsink sync=true"
@@ -28,4 +30,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, shield_count=1, edge_count=1, has_gateway=True)
+    run_case(run_scenario, Cluster(shield_count=1, edge_count=1, gateway_count=1))

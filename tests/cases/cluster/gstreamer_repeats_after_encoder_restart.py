@@ -9,9 +9,11 @@ import asyncio
 import itertools
 import subprocess
 
-from audit_support import log_event, run_audit
 from gstreamer_plays_no_live_dash import FRAME_BYTES, VIDEO_SINK
-from players_support import IS_CONTROL, get_edge_url, start_encoder, wait_for_segment
+from support.browser import get_edge_url, start_encoder, wait_for_segment
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, log_event
+from support.runner import run_case
 
 FIRST_FRAME_NUMBER = 0 if IS_CONTROL else 100_000
 
@@ -44,4 +46,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, shield_count=1, edge_count=1, has_gateway=True)
+    run_case(run_scenario, Cluster(shield_count=1, edge_count=1, gateway_count=1))

@@ -7,16 +7,23 @@ Trigger `pause`: the encoder pauses for 9 s inside a segment.
 Expected: the second viewer gets the whole segment.
 """
 
-from added_track_support import *
+import asyncio
+import os
+import sys
+
+from support.cluster import LINK_RESET, Cluster
+from support.environment import IS_CONTROL, log_event
+from support.ingest import create_stream, publish_parts
+from support.runner import run_case
 
 PART_BYTES = 2000
 
 
-async def run_scenario(cluster, is_control):
+async def run_scenario(cluster):
     directory, violations = await create_stream(cluster, "match", ["v0"]), []
     await publish_parts(cluster, "match", ["v0"], range(14), 0.1)
     path = directory + "v0/s2.m4s"
-    query = "" if is_control else "?hold=true"
+    query = "" if IS_CONTROL else "?hold=true"
     held_request = asyncio.create_task(cluster.fetch_from_edge("edge-1", path + query, timeout_s=70))
     await asyncio.sleep(0.5)
     if "pause" in sys.argv:
@@ -27,21 +34,19 @@ async def run_scenario(cluster, is_control):
         if not (response := await request).is_success:
             violations.append(f"a request 2 s before the encoder resumes: {response.describe()}")
     else:
-        for shield in cluster.shields:
-            cluster.set_link(("edge-1", shield), "is_refusing", True)
+        cluster.set_links(cluster.edges, cluster.shields, LINK_RESET)
         end_index = 14 + 3 * int(os.environ.get("OUTAGE_S", "40"))
         await publish_parts(cluster, "match", ["v0"], range(14, end_index), 0.31)
         for shield in cluster.shields * ("--no-restart" not in sys.argv):
             cluster.kill_node(shield)
             cluster.start_node(shield)
         assert await cluster.wait_until_ready(cluster.shields)
-        for shield in cluster.shields:
-            cluster.set_link(("edge-1", shield), "is_refusing", False)
+        cluster.set_links(cluster.edges, cluster.shields)
         assert await cluster.wait_until_ready(["edge-1"])
         for index in range(end_index, end_index + 30, 6):
             await publish_parts(cluster, "match", ["v0"], range(index, index + 6), 0.31)
             playlist = await cluster.fetch_from_edge("edge-1", directory + "v0/dvr.m3u8")
-            assert "\ns2.m4s" in playlist.get_text(), playlist.describe()
+            assert "\ns2.m4s" in playlist.body.decode(), playlist.describe()
             response = await cluster.fetch_from_edge("edge-1", path)
             if not response.is_success or len(response.body) != 6 * PART_BYTES:
                 violations.append(
@@ -52,4 +57,4 @@ async def run_scenario(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, edge_count=1)
+    run_case(run_scenario, Cluster(edge_count=1))

@@ -1,6 +1,5 @@
 """hls.js never reaches the end of a stream whose encoder finished on a segment boundary. No fault.
 
-Promise: PB-21, IN-3. V8 is the same promise for Shaka, with another cause.
 Trigger: the documented ffmpeg command sends exactly 16 s, and `POST .../end` follows. AAC's last frame then opens an audio
 segment of 21 ms that the video lacks.
 Expected: each video element reaches `ended` within 25 s, without an error.
@@ -9,9 +8,12 @@ Expected: each video element reaches `ended` within 25 s, without an error.
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, run_case
-from players_support import Browser, get_edge_url, wait_for_segment
+from support.browser import Browser, get_edge_url, wait_for_segment
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -40,4 +42,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

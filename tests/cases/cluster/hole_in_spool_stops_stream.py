@@ -1,6 +1,5 @@
 """A gateway that restarts with a hole in its spool never publishes the stream again.
 
-Promise: EN-8 and EN-9 (spooled parts are published, and a restart keeps them), EN-12.
 Trigger: ffmpeg publishes during an outage of the origins. The gateway's disk is full for 5 s of it. Later in the outage the gateway
 is restarted with SIGTERM. ffmpeg uploads whole segments, so that the hole ends at a segment boundary. Needs root, for tmpfs.
 Expected: after the outage the stream continues. Only media that got 507, or was sent while the gateway was down, is missing.
@@ -10,8 +9,10 @@ Expected: after the outage the stream continues. Only media that got 507, or was
 import asyncio
 import json
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.runner import run_case
 
 
 async def get_next_msn(cluster) -> int:
@@ -51,4 +52,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, small_disks_mib={"gateway-1": 32})
+    run_case(run_scenario, GatewayCluster(small_disks_mib={"gateway-1": 32}))

@@ -1,6 +1,5 @@
 """After a run of under 2.5 s, ffmpeg restarted on the same content loses its first segment.
 
-Promise: docs/encoders.md, Faults (an encoder restart costs one discontinuity).
 Trigger: three consecutive runs on the same source, of 7 s, 1 s and 8 s.
 Expected: every video frame is published.
 --control: the second run lasts 3 s.
@@ -8,8 +7,11 @@ Expected: every video frame is published.
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from support.environment import IS_CONTROL
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -26,4 +28,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

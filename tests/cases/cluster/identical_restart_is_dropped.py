@@ -1,6 +1,5 @@
 """An encoder that restarts on identical content gets 200, and its whole run is dropped as a repetition.
 
-Promise: EN-4 (a restart gives one discontinuity), EN-7, EN-12.
 Trigger: an encoder sends a 16 s clip twice. With `trigger=late` the first run's last fragments arrive 0.2 s after the
 second run's initialization sections. With `trigger=lost` the second run's first request of each track is lost.
 With `trigger=ffmpeg` the gateway is paused for 2.5 s across the restart of ffmpeg, on 3 streams.
@@ -10,8 +9,11 @@ Expected: the second run is published, apart from at most 2 segments.
 
 import asyncio
 
-from gateway_support import *
-from spoolleads_support import *
+from support.environment import IS_CONTROL, get_option, log_event
+from support.gateway import GatewayCluster, log_gateway_counters
+from support.published import read_tags, read_track, summarize_frames
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT, TRIGGER = 8, get_option("trigger", "late")
 
@@ -68,4 +70,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -8,9 +8,11 @@ Expected: all 660 frames of the remaining rendition are published.
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
-from spoolleads_support import get_option
+from support.environment import IS_CONTROL, get_option
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -28,4 +30,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

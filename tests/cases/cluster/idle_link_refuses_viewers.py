@@ -7,12 +7,19 @@ Then 20 viewers join within 1 s.
 Expected: no 503.
 """
 
-from added_track_support import *
+import asyncio
+import collections
+
+from support.client import Client
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, get_time, log_event
+from support.ingest import create_stream, publish_parts
+from support.runner import run_case
 
 REQUEST_RATE, LINK_MBIT_PER_S, PART_BYTES = 700, 200, 8500
 
 
-async def run_scenario(cluster, is_control):
+async def run_scenario(cluster):
     directory = await create_stream(cluster, "match", ["v0"])
     await publish_parts(cluster, "match", ["v0"], range(12), 0, PART_BYTES)
     publisher = asyncio.create_task(publish_parts(cluster, "match", ["v0"], range(12, 200), 0.32, PART_BYTES))
@@ -23,10 +30,10 @@ async def run_scenario(cluster, is_control):
         counts[kind, response.status] += 1
         counts["bytes"] += len(response.body) + 250
         if response.status == 503:
-            counts[f"503 in second {int(get_time() - start)}: {response.get_text().strip()}"] += 1
+            counts[f"503 in second {int(get_time() - start)}: {response.body.decode().strip()}"] += 1
 
     async def generate_load():
-        clients, index = [Http1Client(port) for _ in range(60 if is_control else 1)], 0
+        clients, index = [Client(cluster, port) for _ in range(60 if IS_CONTROL else 1)], 0
         while get_time() < start + 16:
             client = clients[index % len(clients)]
             await send_counted(client, "load", directory + f"v0/p{index % 12}.m4s")
@@ -35,7 +42,7 @@ async def run_scenario(cluster, is_control):
 
     async def play_stream(index):
         await asyncio.sleep(8 + index / 20)
-        client = Http1Client(port)
+        client = Client(cluster, port)
         while get_time() < start + 16:
             await send_counted(client, "viewer", directory + "v0/live.m3u8")
             await asyncio.sleep(1)
@@ -49,4 +56,4 @@ async def run_scenario(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, edge_count=1, settings=f"[edge]\nthreads = 2\nlink_mbit_per_s = {LINK_MBIT_PER_S}")
+    run_case(run_scenario, Cluster(edge_count=1, settings=f"[edge]\nthreads = 2\nlink_mbit_per_s = {LINK_MBIT_PER_S}"))

@@ -1,4 +1,4 @@
-"""Runs many encoders under random faults of gateways and origins, and checks every sample against docs/sources.md.
+"""Runs many encoders under random faults of gateways and origins, and checks every sample against its playlists and recordings.
 
 Usage: ingest_history.py --seed 1 [--duration 70] [--streams 14] [--faults KIND,...] [--setups KIND,...] [--unnamed]
 The seed fixes the random choices, but not the timing. The exit status is 1 after a finding. Some findings need a
@@ -10,9 +10,11 @@ import asyncio
 import itertools
 import random
 
-from audit_support import LINK_OPEN, LINK_RESET, LINK_SILENT, get_time, log_event
-from gateway_support import run_case
-from ingest_history_support import Run, Stream
+from support.cluster import LINK_OPEN, LINK_RESET, LINK_SILENT
+from support.environment import get_time, log_event
+from support.gateway import GatewayCluster
+from support.ingest_history import Run, Stream
+from support.runner import run_case
 
 SETUPS = "single,restart,tee,standby,locked,ladder,dropout,delete,end,tee_restart,durations"
 FAULTS = "kill_gateway,pause_gateway,cut_gateway,kill_origin,wipe_origin,pause_leader,kill_origins,pause_origins"
@@ -155,4 +157,4 @@ if __name__ == "__main__":
     parser.add_argument("--setups", default=SETUPS)
     parser.add_argument("--unnamed", action="store_true")
     ARGUMENTS = parser.parse_args()
-    run_case(run_scenario, gateway_count=2, has_gateway_proxies=True)
+    run_case(run_scenario, GatewayCluster(gateway_count=2, has_gateway_proxies=True))

@@ -12,10 +12,11 @@ import re
 import signal
 import subprocess
 
-from audit_support import BASE_PORT, HOST, get_time, log_event
-from gateway_support import run_case
 from ingest_history import FAULTS, check_streams, inject_faults
-from ingest_history_support import Run, Stream, parse_samples
+from support.environment import BASE_PORT, HOST, get_time, log_event
+from support.gateway import GatewayCluster
+from support.ingest_history import Run, Stream, parse_samples
+from support.runner import run_case
 
 DASH_OPTIONS = (
     "-f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration -frag_duration 0.333 -use_timeline 0 "
@@ -166,4 +167,4 @@ if __name__ == "__main__":
     parser.add_argument("--duration", type=float, default=70)
     parser.add_argument("--faults", default=FAULTS)
     ARGUMENTS = parser.parse_args()
-    run_case(run_scenario, gateway_count=2, has_gateway_proxies=True)
+    run_case(run_scenario, GatewayCluster(gateway_count=2, has_gateway_proxies=True))

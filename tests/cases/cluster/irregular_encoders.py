@@ -1,392 +1,45 @@
-"""Media as real encoders send it, for M1 to M5 of faults.md.
+"""Media as real encoders send it must be published whole, with valid manifests.
 
-Usage: irregular_encoders.py [PREFIX...]   runs the cases whose names start with a PREFIX; all by default
-LIVETIER names the binary. Needs ffmpeg with libx264 and libx265, and 200 loopback ports from AUDIT_BASE_PORT.
-Prints one line per case. The exit status is 1 if any case fails.
+Usage: irregular_encoders.py [PREFIX...] runs the entries of CASES whose names start with a PREFIX, or all of them.
+It needs ffmpeg with libx264 and libx265.
 """
 
-from __future__ import annotations
-
-import http.client
 import json
 import math
-import os
 import re
-import shlex
-import shutil
-import signal
-import socket
 import struct
-import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import dataclass, field, replace
-from datetime import datetime
 from functools import partial
-from pathlib import Path
-from urllib.parse import urljoin, urlsplit
+from urllib.parse import urljoin
 from xml.etree import ElementTree
 
-from preconditions import add_precondition
-from run_names import create_run_path
-
-X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p"
-FIXED_GOP = f"{X264} -g 60 -sc_threshold 0"
-# The two output forms of docs/encoders.md.
-DASH_MUXER = (
-    "-f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration -frag_duration 0.333 "
-    "-use_timeline 0 -format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative "
-    "-method PUT -ignore_io_errors 1"
+from blackbox.playlist import parse_attributes, parse_multivariant
+from support.boxes import find_box_offset
+from support.client import send_request
+from support.deployment import CONFIG_ARGUMENTS
+from support.environment import log_event, require_condition, wait_until_blocking
+from support.ffmpeg import FIXED_GOP
+from support.real_media import (
+    MPD_NAMESPACE,
+    MediaCluster,
+    Track,
+    encode_audio,
+    encode_video,
+    fetch_body,
+    fetch_track,
+    format_audio_input,
+    format_live_inputs,
+    format_video_input,
+    require,
+    schedule_track,
+    select_fragments,
+    shift_fragments,
+    upload_tracks,
 )
-MP4_MUXER = "-f mp4 -frag_duration 333000 -movflags +cmaf+empty_moov+delay_moov+default_base_moof"
-MPD_NAMESPACE = {"": "urn:mpeg:dash:schema:mpd:2011"}
-
-Schedule = list[tuple[float, bytes]]  # The chunks of one request, each with its delay in seconds from the start
-
-
-class CheckFailure(Exception):
-    """The product's behaviour differs from the expected one."""
-
-
-def require(condition: object, expected: str, actual: object) -> None:
-    if not condition:
-        raise CheckFailure(f"expected {expected}, got {actual}")
-
-
-def wait_until(predicate: Callable[[], object], timeout_s: float) -> bool:
-    deadline = time.monotonic() + timeout_s
-    while not predicate():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.1)
-    return True
-
-
-@dataclass
-class Response:
-    status: int  # 0 for a transport error, which includes a truncated body
-    headers: dict[str, str] = field(default_factory=dict)
-    body: bytes = b""
-
-
-def open_connection(url: str, timeout_s: float = 10) -> tuple[http.client.HTTPConnection, str]:
-    """Returns a connection to the host of `url`, and the request target."""
-    parts = urlsplit(url)
-    if parts.hostname != "127.0.0.1":
-        raise ValueError(f"url={url} is not on 127.0.0.1")
-    target = parts.path + (f"?{parts.query}" if parts.query else "")
-    return http.client.HTTPConnection(parts.netloc, timeout=timeout_s), target
-
-
-def send_request(url: str, method: str = "GET", body: object = None, headers: dict | None = None) -> Response:
-    connection, target = open_connection(url)
-    try:
-        connection.request(method, target, body, headers or {})
-        reply = connection.getresponse()
-        if headers := add_precondition(headers, reply.status, reply.headers):
-            return send_request(url, method, body, headers)
-        return Response(reply.status, {name.lower(): value for name, value in reply.getheaders()}, reply.read())
-    except (OSError, http.client.HTTPException):
-        return Response(0)
-    finally:
-        connection.close()
-
-
-def fetch_body(url: str) -> bytes:
-    reply = send_request(url)
-    require(reply.status == 200, f"status 200 for {'/'.join(url.split('/')[-2:])}", reply.status)
-    return reply.body
-
-
-# ISO base media file format
-
-
-def iterate_boxes(data: bytes) -> Iterator[tuple[bytes, int, int]]:
-    """Yields the type, start offset and end offset of each box in `data`."""
-    offset = 0
-    while offset + 8 <= len(data):
-        size, kind = struct.unpack_from(">I4s", data, offset)
-        yield kind, offset, offset + size
-        offset += max(size, 8)
-
-
-def find_box_offset(data: bytes, path: str) -> int:
-    """Returns the offset in `data` of the payload of the first box at `path`."""
-    offset, end = 0, len(data)
-    for name in path.encode().split(b"/"):
-        start, stop = next((start, stop) for kind, start, stop in iterate_boxes(data[offset:end]) if kind == name)
-        offset, end = offset + start + 8, offset + stop
-    return offset
-
-
-@dataclass
-class Fragment:
-    data: bytes
-    start_s: float
-    duration_s: float
-    sample_count: int
-    is_sync: bool
-
-
-def read_timescale(init: bytes) -> int:
-    offset = find_box_offset(init, "moov/trak/mdia/mdhd")
-    return struct.unpack_from(">I", init, offset + (20 if init[offset] else 12))[0]
-
-
-def parse_fragment(data: bytes, timescale: int) -> Fragment:
-    def read_field(is_present: int) -> int | None:
-        nonlocal offset
-        offset += 4 * bool(is_present)
-        return struct.unpack_from(">I", data, offset - 4)[0] if is_present else None
-
-    offset = find_box_offset(data, "moof/traf/tfdt")
-    start_ticks = struct.unpack_from(">q" if data[offset] else ">I", data, offset + 4)[0]
-    offset = find_box_offset(data, "moof/traf/tfhd")
-    flags = read_field(True)
-    _, _, default_duration, _, default_flags = [
-        read_field(bit) for bit in (1, flags & 2, flags & 8, flags & 16, flags & 32)
-    ]
-    offset = find_box_offset(data, "moof/traf/trun")
-    flags = read_field(True)
-    sample_count, _, first_flags = [read_field(bit) for bit in (1, flags & 1, flags & 4)]
-    samples = [[read_field(flags & bit) for bit in (0x100, 0x200, 0x400, 0x800)] for _ in range(sample_count)]
-    duration_ticks = sum(default_duration if sample[0] is None else sample[0] for sample in samples)
-    sample_flags = next(value for value in (first_flags, samples[0][2], default_flags, 0) if value is not None)
-    return Fragment(data, start_ticks / timescale, duration_ticks / timescale, sample_count, not sample_flags & 0x10000)
-
-
-def split_fragments(data: bytes, timescale: int) -> list[Fragment]:
-    fragments, fragment_start = [], 0
-    for kind, start, end in iterate_boxes(data):
-        if kind == b"moof":
-            fragment_start = start
-        elif kind == b"mdat":
-            fragments.append(parse_fragment(data[fragment_start:end], timescale))
-    return fragments
-
-
-# HLS
-
-
-@dataclass
-class Segment:
-    msn: int
-    url: str
-    init_url: str
-    duration_s: float
-    date_s: float
-    period_index: int  # The number of discontinuities before the segment
-    is_gap: bool
-    fragments: list[Fragment] = field(default_factory=list)
-
-
-@dataclass
-class Track:
-    url: str
-    text: str
-    segments: list[Segment]
-
-    def get_media_segments(self) -> list[Segment]:
-        return [segment for segment in self.segments if not segment.is_gap]
-
-    def count_samples(self) -> int:
-        return sum(fragment.sample_count for segment in self.segments for fragment in segment.fragments)
-
-    def count_discontinuities(self) -> int:
-        return self.text.count("#EXT-X-DISCONTINUITY\n")
-
-
-def parse_attributes(line: str) -> dict[str, str]:
-    return {name: value.strip('"') for name, value in re.findall(r'([A-Z-]+)=("[^"]*"|[^,]*)', line)}
-
-
-def parse_segments(url: str, text: str) -> list[Segment]:
-    segments, msn, period_index, date_s, duration_s, init_url, is_gap = [], 0, 0, 0.0, 0.0, "", False
-    for line in text.splitlines():
-        tag, _, value = line.partition(":")
-        if tag == "#EXT-X-MEDIA-SEQUENCE":
-            msn = int(value)
-        elif tag == "#EXT-X-DISCONTINUITY":
-            period_index += 1
-        elif tag == "#EXT-X-MAP":
-            init_url = urljoin(url, parse_attributes(value)["URI"])
-        elif tag == "#EXT-X-PROGRAM-DATE-TIME":
-            date_s = datetime.fromisoformat(value).timestamp()
-        elif tag == "#EXTINF":
-            duration_s = float(value.rstrip(","))
-        elif tag == "#EXT-X-GAP":
-            is_gap = True
-        elif line and not line.startswith("#"):
-            segments.append(Segment(msn, urljoin(url, line), init_url, duration_s, date_s, period_index, is_gap))
-            msn, date_s, is_gap = msn + 1, date_s + duration_s, False
-    return segments
-
-
-def fetch_track(url: str) -> Track:
-    """Fetches the media playlist at `url` and all its complete segments."""
-    text = fetch_body(url).decode()
-    track = Track(url, text, parse_segments(url, text))
-    timescales = {init_url: read_timescale(fetch_body(init_url)) for init_url in {s.init_url for s in track.segments}}
-    for segment in track.get_media_segments():
-        segment.fragments = split_fragments(fetch_body(segment.url), timescales[segment.init_url])
-    return track
-
-
-def parse_multivariant(url: str, text: str) -> tuple[list[dict], list[dict]]:
-    """Returns the attributes of the variants and of the renditions, each with an absolute `URI`."""
-    variants = [
-        {**parse_attributes(attributes), "URI": urljoin(url, uri)}
-        for attributes, uri in re.findall(r"#EXT-X-STREAM-INF:(.*)\n(.*)", text)
-    ]
-    renditions = [parse_attributes(line) for line in re.findall(r"#EXT-X-MEDIA:(.*)", text)]
-    return variants, [{**rendition, "URI": urljoin(url, rendition.get("URI", ""))} for rendition in renditions]
-
-
-# Cluster and encoders
-
-
-class Cluster:
-    """A cluster of `livetier up`, and the encoder processes that publish to it."""
-
-    def __init__(self, binary: str, state_directory: Path) -> None:
-        self.binary = binary
-        self.state_directory = state_directory
-        self.description = json.loads((state_directory / "cluster.json").read_text())
-        self.authorization = {"Authorization": f"Bearer {self.description['ingest_token']}"}
-        self.encoders: list[subprocess.Popen] = []
-
-    def get_url(self, role: str, index: int = 0) -> str:
-        return [node for node in self.description["nodes"] if node["role"] == role][index]["http_url"]
-
-    def get_playback_url(self, stream: str, file_name: str = "dvr.m3u8") -> str:
-        return f"{self.get_url('edge')}/live/{stream}/{file_name}"
-
-    def get_gateway_url(self, stream: str, file_name: str) -> str:
-        return f"{self.get_url('gateway')}/v1/cmaf/{create_run_path(stream, destination=file_name)}/{file_name}"
-
-    def send_ingest(self, path: str, method: str = "GET", body: bytes | None = None) -> Response:
-        return send_request(f"{self.get_url('origin')}/v1/streams/{path}", method, body, self.authorization)
-
-    def run_ffmpeg(self, arguments: str) -> bytes:
-        """Runs ffmpeg to completion, and returns its standard output."""
-        command = ["ffmpeg", "-nostdin", "-y", "-v", "error", *shlex.split(arguments)]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, cwd=self.state_directory)
-        self.encoders.append(process)
-        output, error_output = process.communicate(timeout=120)
-        if process.returncode:
-            raise RuntimeError(f"ffmpeg exit status {process.returncode}: {error_output.decode()[-200:]!r}")
-        return output
-
-    def publish_dash(self, stream: str, arguments: str, muxer_arguments: str = "") -> None:
-        """Runs ffmpeg with `arguments` and the recommended DASH output."""
-        options = f"headers='Authorization: {self.authorization['Authorization']}'"
-        url = self.get_gateway_url(stream, "manifest.mpd")
-        self.run_ffmpeg(f"{arguments} {DASH_MUXER} {muxer_arguments} -http_opts {shlex.quote(options)} {url}")
-
-    def encode_track(self, arguments: str, is_video: bool = True) -> tuple[bytes, list[Fragment]]:
-        """Returns the initialization section and the fragments of one CMAF track."""
-        data = self.run_ffmpeg(f"{arguments} {MP4_MUXER}{'+frag_keyframe' * is_video} pipe:1")
-        init = data[: next(end for kind, _, end in iterate_boxes(data) if kind == b"moov")]
-        return init, split_fragments(data, read_timescale(init))
-
-    def upload_track(self, stream: str, name: str, schedule: Schedule) -> int:
-        """Sends `schedule` as one long POST. Returns the status."""
-        start_time = time.monotonic()
-
-        def generate_chunks() -> Iterator[bytes]:
-            for delay_s, chunk in schedule:
-                time.sleep(max(0.0, start_time + delay_s - time.monotonic()))
-                yield chunk
-
-        return send_request(
-            self.get_gateway_url(stream, f"{name}.mp4"), "POST", generate_chunks(), self.authorization
-        ).status
-
-    def end_stream(self, stream: str, delay_s: float = 2.5) -> None:
-        """Ends the stream after `delay_s`, in which the gateway publishes its spool."""
-        time.sleep(delay_s)
-        status = self.send_ingest(f"{stream}/end", "POST", b"").status
-        require(status // 100 == 2, "a stream that can be ended", f"status {status}")
-
-    def fetch_multivariant(self, stream: str) -> tuple[list[dict], list[dict]]:
-        url = self.get_playback_url(stream)
-        return parse_multivariant(url, fetch_body(url).decode())
-
-    def fetch_tracks(self, stream: str) -> list[Track]:
-        """Returns the variants, and then the audio renditions."""
-        variants, renditions = self.fetch_multivariant(stream)
-        return [fetch_track(entry["URI"]) for entry in variants + renditions if entry.get("TYPE", "AUDIO") == "AUDIO"]
-
-
-def schedule_track(init: bytes, fragments: list[Fragment], start_delay_s: float = 0.0, speed: float = 1.0) -> Schedule:
-    """Schedules each fragment at its end time, as a live encoder whose clock runs at `speed` would.
-
-    A negative `start_delay_s` sends that much media at once.
-    """
-    schedule, elapsed_s = [(start_delay_s, init)], 0.0
-    for fragment in fragments:
-        elapsed_s += fragment.duration_s
-        schedule.append((start_delay_s + elapsed_s / speed, fragment.data))
-    return schedule
-
-
-def format_video_input(duration_s: float) -> str:
-    return f"-f lavfi -i testsrc2=s=160x90:r=30:d={duration_s}"
-
-
-def format_audio_input(duration_s: float, sample_rate: int = 48000) -> str:
-    return f"-f lavfi -i sine=r={sample_rate}:d={duration_s}"
-
-
-def format_live_inputs(duration_s: float) -> str:
-    return f"-re {format_video_input(duration_s)} -re {format_audio_input(duration_s)}"
-
-
-def rewrite_decode_time(fragment: Fragment, ticks: int, version: int) -> Fragment:
-    """Replaces the version 1 `tfdt` of `fragment`. A `version` of 0 stores `ticks` modulo 2**32."""
-    data = bytearray(fragment.data)
-    if version == 0:
-        # The box shrinks by 4 bytes, which changes three box sizes and the data offset of `trun`.
-        for path, field_offset in [("moof", -8), ("moof/traf", -8), ("moof/traf/tfdt", -8), ("moof/traf/trun", 8)]:
-            offset = find_box_offset(fragment.data, path) + field_offset
-            struct.pack_into(">I", data, offset, struct.unpack_from(">I", data, offset)[0] - 4)
-    offset = find_box_offset(fragment.data, "moof/traf/tfdt")
-    data[offset : offset + 12] = struct.pack(">B3xq", 1, ticks) if version else struct.pack(">4xI", ticks % 2**32)
-    return replace(fragment, data=bytes(data))
-
-
-def shift_fragments(init: bytes, fragments: list[Fragment], offset_s: float, version: int = 1) -> list[Fragment]:
-    timescale = read_timescale(init)
-    return [rewrite_decode_time(f, round((f.start_s + offset_s) * timescale), version) for f in fragments]
-
-
-def upload_tracks(cluster: Cluster, stream: str, schedules: dict[str, Schedule]) -> dict[str, int]:
-    with ThreadPoolExecutor() as pool:
-        uploads = {name: pool.submit(cluster.upload_track, stream, name, item) for name, item in schedules.items()}
-    return {name: upload.result() for name, upload in uploads.items()}
-
-
-def select_fragments(fragments: list[Fragment], start_s: float, end_s: float = math.inf) -> list[Fragment]:
-    return [fragment for fragment in fragments if start_s <= fragment.start_s + 0.001 < end_s]
-
-
-def encode_video(cluster: Cluster, duration_s: float, arguments: str = "") -> tuple[bytes, list[Fragment]]:
-    return cluster.encode_track(
-        f"{format_video_input(duration_s)} {FIXED_GOP} -video_track_timescale 90000 {arguments}"
-    )
-
-
-def encode_audio(cluster: Cluster, duration_s: float, sample_rate: int = 48000) -> tuple[bytes, list[Fragment]]:
-    return cluster.encode_track(f"{format_audio_input(duration_s, sample_rate)} -c:a aac", is_video=False)
-
-
-def count_samples(fragments: list[Fragment]) -> int:
-    return sum(fragment.sample_count for fragment in fragments)
-
+from support.runner import run_case
 
 # Assertions that several cases share
 
@@ -414,7 +67,7 @@ def require_consistent_dates(video: Track, audio: Track) -> None:
     )
 
 
-def require_dash_timing(cluster: Cluster, stream: str, tracks: list[Track]) -> None:
+def require_dash_timing(cluster: MediaCluster, stream: str, tracks: list[Track]) -> None:
     """ISO/IEC 23009-1: a segment starts within half a duration of the time that the MPD gives it."""
     manifest = ElementTree.fromstring(fetch_body(cluster.get_playback_url(stream, "manifest.mpd")))
     for track in tracks:
@@ -455,7 +108,7 @@ def compute_segment_time(template: ElementTree.Element, number: int) -> tuple[fl
 # Cases. Each raises CheckFailure if it fails.
 
 
-def check_part_durations(cluster: Cluster, stream: str, key_frame_times: str) -> None:
+def check_part_durations(cluster: MediaCluster, stream: str, key_frame_times: str) -> None:
     """Only a segment's last part and independent parts may be under 85% of PART-TARGET."""
     init, fragments = encode_video(cluster, 8, f"-force_key_frames {key_frame_times}")
     cluster.upload_track(stream, "video", schedule_track(init, fragments))
@@ -467,7 +120,7 @@ def check_part_durations(cluster: Cluster, stream: str, key_frame_times: str) ->
     require(duration_s >= 0.85 * target_s, f"parts of 85% of PART-TARGET={target_s} or more", f"DURATION={duration_s}")
 
 
-def check_segment_key_frames(cluster: Cluster, stream: str, key_frame_times: str) -> None:
+def check_segment_key_frames(cluster: MediaCluster, stream: str, key_frame_times: str) -> None:
     cluster.publish_dash(stream, f"{format_live_inputs(12)} {FIXED_GOP} -force_key_frames {key_frame_times} -c:a aac")
     cluster.end_stream(stream)
     segments = cluster.fetch_tracks(stream)[0].get_media_segments()
@@ -475,13 +128,13 @@ def check_segment_key_frames(cluster: Cluster, stream: str, key_frame_times: str
     require(not start_times_s, "a key frame at the start of each segment", f"none at {start_times_s} s")
 
 
-def check_dash_numbering(cluster: Cluster, stream: str, key_frame_times: str) -> None:
+def check_dash_numbering(cluster: MediaCluster, stream: str, key_frame_times: str) -> None:
     cluster.publish_dash(stream, f"{format_live_inputs(20)} {FIXED_GOP} -force_key_frames {key_frame_times} -c:a aac")
     time.sleep(1)
     require_dash_timing(cluster, stream, cluster.fetch_tracks(stream))
 
 
-def check_dropped_frames(cluster: Cluster, stream: str, drop_expression: str) -> None:
+def check_dropped_frames(cluster: MediaCluster, stream: str, drop_expression: str) -> None:
     """The source lacks the frames that match `drop_expression`, and ffmpeg relays it with `-c copy`."""
     cluster.run_ffmpeg(
         f"{format_video_input(16)} {format_audio_input(16)} -vf \"select='not({drop_expression})'\" -vsync vfr "
@@ -494,7 +147,7 @@ def check_dropped_frames(cluster: Cluster, stream: str, drop_expression: str) ->
 
 
 def check_timestamps(
-    cluster: Cluster, stream: str, offset_s: float, jump_s: float = 0.0, version: int = 1, max_lost_count: int = 0
+    cluster: MediaCluster, stream: str, offset_s: float, jump_s: float = 0.0, version: int = 1, max_lost_count: int = 0
 ) -> None:
     """All timestamps are shifted by `offset_s`, and from 7 s on also by `jump_s`. `version` is that of `tfdt`."""
     schedules = {}
@@ -513,7 +166,7 @@ def check_timestamps(
     require_dash_timing(cluster, stream, tracks)
 
 
-def check_audio_dates(cluster: Cluster, stream: str, audio_offset_s: float) -> None:
+def check_audio_dates(cluster: MediaCluster, stream: str, audio_offset_s: float) -> None:
     video_init, video_fragments = encode_video(cluster, 8)
     audio_init, audio_fragments = encode_audio(cluster, 8)
     audio = schedule_track(audio_init, shift_fragments(audio_init, audio_fragments, audio_offset_s), audio_offset_s)
@@ -522,7 +175,7 @@ def check_audio_dates(cluster: Cluster, stream: str, audio_offset_s: float) -> N
     require_consistent_dates(*cluster.fetch_tracks(stream))
 
 
-def check_audio_offset(cluster: Cluster, stream: str, muxer_arguments: str = "") -> None:
+def check_audio_offset(cluster: MediaCluster, stream: str, muxer_arguments: str = "") -> None:
     """The source's audio starts 0.8 s after its video. Keep DASH_MUXER equal to docs/encoders.md."""
     inputs = f"-re {format_video_input(8)} -itsoffset 0.8 -re {format_audio_input(7.2)}"
     cluster.publish_dash(stream, f"{inputs} {FIXED_GOP} -c:a aac", muxer_arguments)
@@ -534,7 +187,7 @@ def check_audio_offset(cluster: Cluster, stream: str, muxer_arguments: str = "")
 
 
 def check_live_edge_date(
-    cluster: Cluster, stream: str, duration_s: int, burst_s: float = 0.0, speed: float = 1.0
+    cluster: MediaCluster, stream: str, duration_s: int, burst_s: float = 0.0, speed: float = 1.0
 ) -> None:
     """The encoder sends its first `burst_s` at once, and its clock runs at `speed`."""
     cluster.upload_track(stream, "video", schedule_track(*encode_video(cluster, duration_s), -burst_s, speed))
@@ -545,7 +198,7 @@ def check_live_edge_date(
     require(abs(error_s) <= 1, "the live edge's date within 1 s of the clock", f"{error_s:+.1f} s")
 
 
-def check_late_track(cluster: Cluster, stream: str, delay_s: float) -> None:
+def check_late_track(cluster: MediaCluster, stream: str, delay_s: float) -> None:
     video_init, video_fragments = encode_video(cluster, 16)
     video = schedule_track(video_init, select_fragments(video_fragments, delay_s), delay_s)
     upload_tracks(cluster, stream, {"video": video, "audio": schedule_track(*encode_audio(cluster, 16))})
@@ -554,7 +207,7 @@ def check_late_track(cluster: Cluster, stream: str, delay_s: float) -> None:
     require(names == ["audio", "video"], "the tracks audio and video", names)
 
 
-def check_audio_codec_groups(cluster: Cluster, stream: str, second_codec: str) -> None:
+def check_audio_codec_groups(cluster: MediaCluster, stream: str, second_codec: str) -> None:
     """A browser without AC-3 can use only a variant whose CODECS does not name it."""
     cluster.publish_dash(
         stream, f"{format_live_inputs(6)} -map 0 -map 1 -map 1 {FIXED_GOP} -c:a:0 aac -c:a:1 {second_codec}"
@@ -566,14 +219,14 @@ def check_audio_codec_groups(cluster: Cluster, stream: str, second_codec: str) -
     )
 
 
-def require_languages(cluster: Cluster, stream: str) -> None:
+def require_languages(cluster: MediaCluster, stream: str) -> None:
     variants, renditions = cluster.fetch_multivariant(stream)
     languages = [rendition.get("LANGUAGE") for rendition in renditions]
     actual = f"{len(variants)} variants and the rendition languages {languages}"
     require(len(set(languages) - {None}) == 2, "a rendition for each of 2 languages", actual)
 
 
-def check_languages_in_init(cluster: Cluster, stream: str, has_video: bool) -> None:
+def check_languages_in_init(cluster: MediaCluster, stream: str, has_video: bool) -> None:
     schedules = {"video": schedule_track(*encode_video(cluster, 6))} if has_video else {}
     for language in ("eng", "deu"):
         arguments = f"{format_audio_input(6)} -c:a aac -metadata:s:a language={language}"
@@ -583,7 +236,7 @@ def check_languages_in_init(cluster: Cluster, stream: str, has_video: bool) -> N
     require_languages(cluster, stream)
 
 
-def check_languages_in_manifest(cluster: Cluster, stream: str) -> None:
+def check_languages_in_manifest(cluster: MediaCluster, stream: str) -> None:
     """ffmpeg's DASH muxer writes the languages into its MPD only."""
     languages = "-metadata:s:a:0 language=eng -metadata:s:a:1 language=deu"
     cluster.publish_dash(stream, f"{format_live_inputs(6)} -map 0 -map 1 -map 1 {FIXED_GOP} -c:a aac {languages}")
@@ -591,7 +244,7 @@ def check_languages_in_manifest(cluster: Cluster, stream: str) -> None:
     require_languages(cluster, stream)
 
 
-def check_bandwidth(cluster: Cluster, stream: str, black_duration_s: float) -> None:
+def check_bandwidth(cluster: MediaCluster, stream: str, black_duration_s: float) -> None:
     """Apple's authoring rules allow a live peak of 25% over BANDWIDTH."""
     fill = f"drawbox=c=black:t=fill:enable='lt(t,{black_duration_s})'"
     cluster.publish_dash(
@@ -606,13 +259,13 @@ def check_bandwidth(cluster: Cluster, stream: str, black_duration_s: float) -> N
     require(peak <= 1.25 * bandwidth, f"BANDWIDTH near the peak of {peak:.0f}", bandwidth)
 
 
-def check_closed_captions(cluster: Cluster, stream: str) -> None:
+def check_closed_captions(cluster: MediaCluster, stream: str) -> None:
     """Every frame has an SEI message with one CEA-608 byte pair."""
     payload = b"\xb5\x00\x31GA94\x03\xc1\xff\xfc\xc8\x49\xff"
     sei = b"\x00\x00\x01\x06\x04" + bytes([len(payload)]) + payload + b"\x80"
     video = cluster.run_ffmpeg(f"{format_video_input(6)} {FIXED_GOP} -f h264 pipe:1")
     video = re.sub(rb"\x00\x00\x01[\x41\x65]", lambda match: sei + match[0], video)
-    (cluster.state_directory / f"{stream}.h264").write_bytes(video)
+    (cluster.directory / f"{stream}.h264").write_bytes(video)
     cluster.publish_dash(stream, f"-re -r 30 -i {stream}.h264 {FIXED_GOP} -a53cc 1")
     time.sleep(1)
     data = cluster.fetch_tracks(stream)[0].segments[0].fragments[0].data
@@ -621,7 +274,7 @@ def check_closed_captions(cluster: Cluster, stream: str) -> None:
     require(value != "NONE", "captions to be declared, or the attribute to be absent", f"CLOSED-CAPTIONS={value}")
 
 
-def check_video_range(cluster: Cluster, stream: str) -> None:
+def check_video_range(cluster: MediaCluster, stream: str) -> None:
     """An absent VIDEO-RANGE means SDR."""
     encoder = (
         "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=60:scenecut=0:open-gop=0:pools=1 -tag:v hvc1"
@@ -633,7 +286,7 @@ def check_video_range(cluster: Cluster, stream: str) -> None:
     require(value == "PQ", "VIDEO-RANGE=PQ", value)
 
 
-def publish_resolution_change(cluster: Cluster, stream: str, second_size: str) -> Track:
+def publish_resolution_change(cluster: MediaCluster, stream: str, second_size: str) -> Track:
     """At the key frame at 8 s the video gets a new initialization section. Timestamps are continuous."""
     first_init, first_fragments = encode_video(cluster, 8)
     second_init, second_fragments = encode_video(cluster, 16, f"-s {second_size}")
@@ -645,7 +298,7 @@ def publish_resolution_change(cluster: Cluster, stream: str, second_size: str) -
     return cluster.fetch_tracks(stream)[0]
 
 
-def check_init_after_resolution_change(cluster: Cluster, stream: str, second_size: str) -> None:
+def check_init_after_resolution_change(cluster: MediaCluster, stream: str, second_size: str) -> None:
     segments = publish_resolution_change(cluster, stream, second_size).get_media_segments()
     actual = []
     for segment in (segments[0], segments[-1]):
@@ -656,11 +309,11 @@ def check_init_after_resolution_change(cluster: Cluster, stream: str, second_siz
     require(actual == expected, f"the resolutions and discontinuity counts {expected}", actual)
 
 
-def check_frames_after_resolution_change(cluster: Cluster, stream: str, second_size: str) -> None:
+def check_frames_after_resolution_change(cluster: MediaCluster, stream: str, second_size: str) -> None:
     require_frames(publish_resolution_change(cluster, stream, second_size), 16 * 30)
 
 
-def check_stream_names(cluster: Cluster, _stream: str, valid_names: list[str], invalid_names: list[str]) -> None:
+def check_stream_names(cluster: MediaCluster, _stream: str, valid_names: list[str], invalid_names: list[str]) -> None:
     init, fragments = encode_video(cluster, 6)
     body = init + b"".join(fragment.data for fragment in fragments)
     for name in valid_names + invalid_names:
@@ -677,12 +330,11 @@ def check_stream_names(cluster: Cluster, _stream: str, valid_names: list[str], i
         require_frames(cluster.fetch_tracks(name)[0], 6 * 30, max_lost_count=60)
 
 
-def check_token_propagation(cluster: Cluster, stream: str) -> None:
+def check_token_propagation(cluster: MediaCluster, stream: str) -> None:
     """A client that resolves each URI against its document needs the token in the first URL only."""
     cluster.publish_dash(stream, f"{format_live_inputs(8)} {FIXED_GOP} -c:a aac")
     time.sleep(1)
-    command = [cluster.binary, "playback-token", "create", "--state-dir", cluster.state_directory, "--stream", stream]
-    token = subprocess.run([*command, "--ttl", "600"], capture_output=True, text=True, check=True).stdout.strip()
+    token = cluster.run_command("playback-token", "create", *CONFIG_ARGUMENTS, "--stream", stream).stdout.strip()
     status = send_request(cluster.get_playback_url(stream)).status
     require(status == 403, "status 403 without a token", status)
     query = f"?campaign=a%26b&token={token}&CMCD=sid%3D%22x%22"
@@ -700,7 +352,7 @@ def check_token_propagation(cluster: Cluster, stream: str) -> None:
         fetch_body(urljoin(base_url, template.get("media").replace("$Number$", template.get("startNumber"))))
 
 
-def check_long_run_drift(cluster: Cluster, stream: str, duration_s: int) -> None:
+def check_long_run_drift(cluster: MediaCluster, stream: str, duration_s: int) -> None:
     """Repeats one video segment and one 44.1 kHz audio fragment for `duration_s`, at 40 times real time."""
     video_init, video_fragments = encode_video(cluster, 2, "-s 32x18")
     audio_init, audio_fragments = encode_audio(cluster, 2, 44100)
@@ -710,7 +362,7 @@ def check_long_run_drift(cluster: Cluster, stream: str, duration_s: int) -> None
         loops = [shift_fragments(init, fragments, index * loop_s) for index in range(int(duration_s / loop_s))]
         schedules[name] = schedule_track(init, [fragment for loop in loops for fragment in loop], speed=40)
     upload_tracks(cluster, stream, schedules)
-    wait_until(
+    wait_until_blocking(
         lambda: (
             min(t["next_msn"] for t in json.loads(cluster.send_ingest(stream).body)["tracks"]) >= duration_s // 2 - 1
         ),
@@ -723,7 +375,7 @@ def check_long_run_drift(cluster: Cluster, stream: str, duration_s: int) -> None
     require_dash_timing(cluster, stream, tracks)
 
 
-def check_static_manifest(cluster: Cluster, stream: str, video_duration_s: float, audio_duration_s: float) -> None:
+def check_static_manifest(cluster: MediaCluster, stream: str, video_duration_s: float, audio_duration_s: float) -> None:
     """The stream is ended as soon as ffmpeg exits. Every segment that the static MPD implies must exist."""
     inputs = f"-re {format_video_input(video_duration_s)} -re {format_audio_input(audio_duration_s, 44100)}"
     cluster.publish_dash(stream, f"{inputs} {FIXED_GOP} -c:a aac")
@@ -741,7 +393,7 @@ def check_static_manifest(cluster: Cluster, stream: str, video_duration_s: float
             fetch_body(urljoin(url, template.get("media").replace("$Number$", str(number))))
 
 
-def check_end_after_encoder_exit(cluster: Cluster, stream: str, end_delay_s: float) -> None:
+def check_end_after_encoder_exit(cluster: MediaCluster, stream: str, end_delay_s: float) -> None:
     cluster.publish_dash(stream, f"{format_live_inputs(8)} {FIXED_GOP} -c:a aac")
     cluster.end_stream(stream, end_delay_s)
     track = cluster.fetch_tracks(stream)[0]
@@ -751,7 +403,7 @@ def check_end_after_encoder_exit(cluster: Cluster, stream: str, end_delay_s: flo
 
 WRAP_32_BIT_S = 2**32 / 90000
 PROTECTED_PREFIX = "case-36"
-CASES: dict[str, Callable[[Cluster, str], None]] = {
+CASES: dict[str, Callable[[MediaCluster, str], None]] = {
     "17 part durations with an extra key frame": partial(check_part_durations, key_frame_times="0,2,4,4.5,6"),
     "26a segments start with a key frame after a scene cut": partial(check_segment_key_frames, key_frame_times="7.5"),
     "26b DASH timing after three scene cuts": partial(check_dash_numbering, key_frame_times="7.5,10.2,13"),
@@ -802,83 +454,25 @@ CASES: dict[str, Callable[[Cluster, str], None]] = {
 SEQUENTIAL_PREFIXES = ("37a",)
 
 
-def find_base_port(port_count: int = 30) -> int:
-    first_port = int(os.environ.get("AUDIT_BASE_PORT", "11000"))
-    for base_port in range(first_port, first_port + 200 - port_count, port_count):
-        try:
-            for port in range(base_port, base_port + port_count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return base_port
-        except OSError:
-            continue
-    raise RuntimeError(f"no {port_count} consecutive free ports from first_port={first_port}")
-
-
-@contextmanager
-def run_cluster(binary: str) -> Iterator[Cluster]:
-    """Runs `livetier up` in a process group of its own, and ends that group and all encoders on exit."""
-    state_directory = Path(tempfile.mkdtemp(prefix="livetier-field-reports-"))
-    command = [binary, "up", "--no-demo", "--state-dir", state_directory, "--base-port", str(find_base_port())]
-    cluster, log_path = None, state_directory / "up.log"
-    with log_path.open("wb") as log:
-        supervisor = subprocess.Popen(
-            [*command, "--shields", "1", "--edges", "1"], stdout=log, stderr=log, start_new_session=True
-        )
-    try:
-        description_path = state_directory / "cluster.json"
-        wait_until(lambda: description_path.exists() or supervisor.poll() is not None, 30)
-        if not description_path.exists():
-            raise RuntimeError(f"the cluster did not start: {log_path.read_text()[-500:]}")
-        cluster = Cluster(binary, state_directory)
-        subprocess.run(
-            [binary, "playback-token", "add-key", "--state-dir", state_directory], capture_output=True, check=True
-        )
-        config_path = state_directory / "livetier.toml"
-        config_path.write_text(
-            config_path.read_text().replace("[edge]\n", f'[edge]\nprotected_streams = ["{PROTECTED_PREFIX}*"]\n')
-        )
-        yield cluster
-    finally:
-        for encoder in cluster.encoders if cluster else []:
-            encoder.kill()
-        supervisor.terminate()
-        if not wait_until(lambda: supervisor.poll() is not None, 15):
-            os.killpg(supervisor.pid, signal.SIGKILL)
-        shutil.rmtree(state_directory, ignore_errors=True)
-
-
-def run_case(cluster: Cluster, name: str) -> bool:
+def run_named_case(cluster: MediaCluster, name: str) -> str | None:
+    """Returns the violation, if there is one."""
     try:
         CASES[name](cluster, f"case-{name.split()[0]}")
-        line = f"pass  {name}"
-    except CheckFailure as failure:
-        line = f"FAIL  {name}: {failure}"
     except Exception as error:
-        line = f"ERROR {name}: {error!r}"
-    print(f"{line}\n", end="", flush=True)
-    return line.startswith("pass")
+        return f"{name}: {error!r}"
+    log_event(f"passed: {name}")
+    return None
 
 
-def main() -> int:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    binary = os.path.abspath(os.environ.get("LIVETIER", "target/release/livetier"))
+def run_scenario(cluster: MediaCluster) -> list[str]:
     names = [name for name in CASES if name.startswith(tuple(sys.argv[1:]) or "")]
-    if not names:
-        sys.exit(f"no case name starts with any of {sys.argv[1:]}")
-    pool = ThreadPoolExecutor(max_workers=8)
-    with run_cluster(binary) as cluster:
-        try:
-            results = list(
-                pool.map(
-                    partial(run_case, cluster), [name for name in names if not name.startswith(SEQUENTIAL_PREFIXES)]
-                )
-            )
-            results += [run_case(cluster, name) for name in names if name.startswith(SEQUENTIAL_PREFIXES)]
-        finally:
-            pool.shutdown(wait=False, cancel_futures=True)
-    print(f"{len(results)} cases; {results.count(False)} failures")
-    return int(not all(results))
+    require_condition(names, f"no case name starts with any of {sys.argv[1:]}")
+    sequential_names = [name for name in names if name.startswith(SEQUENTIAL_PREFIXES)]
+    with ThreadPoolExecutor(max_workers=8) as pool:
+        results = list(
+            pool.map(partial(run_named_case, cluster), [name for name in names if name not in sequential_names])
+        )
+    return list(filter(None, results + [run_named_case(cluster, name) for name in sequential_names]))
 
 
-if __name__ == "__main__":
-    sys.exit(main())
+run_case(run_scenario, MediaCluster(f'protected_streams = ["{PROTECTED_PREFIX}*"]'))

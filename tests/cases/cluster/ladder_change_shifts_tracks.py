@@ -13,10 +13,11 @@ import re
 import subprocess
 import sys
 
-from audit_support import HOST, log_event
-from cmaf_support import H264_OPTIONS, count_decoded_frames, fetch_text
-from gateway_support import IS_CONTROL, GatewayCluster, read_track, run_case
-from run_names import create_run_path
+from support.environment import HOST, IS_CONTROL, create_run_path, log_event
+from support.ffmpeg import H264_OPTIONS, count_decoded_frames
+from support.gateway import GatewayCluster
+from support.published import fetch_text, read_track
+from support.runner import run_case
 
 # stream -> the tracks of its two runs
 LADDERS = {
@@ -43,7 +44,7 @@ def start_encoder(cluster: GatewayCluster, stream: str, tracks: list[str], durat
             command += f" -map 0:a -ar:{index} {SAMPLE_RATES[name]} -metadata:s:{index} language={name}"
         else:
             command += f" -map 0:v -s:{index} {name}"
-        output = f" {H264_OPTIONS} -c:a aac {MUXER_OPTIONS}"
+        output = f" {H264_OPTIONS} -g 60 -b:v 100k -c:a aac {MUXER_OPTIONS}"
         if not is_indexed:
             command += f"{output} -avoid_negative_ts disabled -init_seg_name init.mp4 -media_seg_name $Number$.m4s"
             command += f" {url}/{name}/manifest.mpd"
@@ -92,4 +93,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,5 @@
 """One slightly late request of the healthy encoder is given to a refused one, and all later segments get the wrong section.
 
-Promise: docs/gateway.md, media is published "with its own initialization section"; docs/encoders.md, a second encoder "gets
-409 `other_encoder` until the first falls silent".
 Trigger: a second encoder with another width starts 0.6 or 1 s after the first, and is refused. One request of the first
 starts 0.4 or 0.7 s late. In the stream "stopped", the second encoder has sent its last segment by then.
 Expected: only the first encoder's segments, with its section. `--control` omits the delay.
@@ -9,8 +7,9 @@ Expected: only the first encoder's segments, with its section. `--control` omits
 
 import asyncio
 
-from gateway_support import GatewayCluster, run_case
-from second_encoder_support import check_stream
+from support.gateway import GatewayCluster
+from support.runner import run_case
+from support.second_encoder import check_stream
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -22,4 +21,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

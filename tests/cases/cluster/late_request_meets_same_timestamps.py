@@ -1,6 +1,5 @@
 """A request of the previous run that arrives just when the new run reaches its timestamps gets the new run's section.
 
-Promise: EN-4 and EN-10 (each segment keeps its own section). It is the remainder of G4.
 Trigger: an encoder restarts after 8 s with another resolution. Its last video request is delayed by those 8 s. That request has
 the path, the timestamps and the arrival time of the new run's own, and differs only in its sample data.
 Expected: the late segment is published with the old section, or is refused.
@@ -9,7 +8,11 @@ Expected: the late segment is published with the old section, or is refused.
 
 import asyncio
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import format_segments, read_track
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -33,4 +36,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,13 +1,16 @@
 """The last segment of the previous encoder run is published with the new run's initialization section.
 
-Promise: EN-4 and EN-10 (a restart gives one discontinuity, and each segment keeps its own section), BR-1.
 Trigger: the encoder restarts with another resolution. The old run's last requests are overtaken by the new sections, as
 happens when they all wait in the listen queue of a stalled gateway.
 Expected: the late segment is published with the old section, or is refused or ignored.
 --control: the last requests arrive before the new sections.
 """
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import format_segments, read_track
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -32,4 +35,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

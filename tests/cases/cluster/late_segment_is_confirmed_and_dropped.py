@@ -1,6 +1,5 @@
 """Media that arrives after the reorder timeout gets 200 and is dropped, and nothing reports it.
 
-Promise: EN-7 (reordered segments are published once, in order), EN-12 (each rejection is logged and counted).
 Trigger: the last fragment of one video segment is delayed by 0.9 s, as by TCP retransmissions, so the next request overtakes it.
 Expected: the fragment and the next segment are published, or their requests get an error status, or a failure is counted.
 --control: the delay is 0.45 s, so the overtaking is within `gateway.reorder_timeout_ms`.
@@ -8,7 +7,11 @@ Expected: the fragment and the next segment are published, or their requests get
 
 import asyncio
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import SEGMENT_DURATION_S, ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -30,4 +33,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,6 @@
 """One late request of the previous encoder run stops all tracks for as long as that run had lasted.
 
 Usage: late_segment_of_previous_run.py [ffmpeg] [--control]
-Promise: EN-4 (a restart gives one discontinuity, and all tracks continue), EN-7, EN-12.
 Trigger: an encoder whose timestamps have reached one hour restarts at 0. Its last video request is delayed in the
 network, and reaches the gateway 4 s after the restart.
   With `ffmpeg`, the gateway is paused for 8 s while real ffmpeg restarts, in 4 streams. The order in which the gateway reads the
@@ -13,7 +12,11 @@ Expected: the late segment is refused or ignored, and the new run's confirmed se
 import asyncio
 import sys
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags, read_track, summarize_frames
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 FIRST_SEGMENT = 1800
 
@@ -69,4 +72,4 @@ async def run_ffmpeg(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_ffmpeg if "ffmpeg" in sys.argv else run_scripted_encoder)
+    run_case(run_ffmpeg if "ffmpeg" in sys.argv else run_scripted_encoder, GatewayCluster())

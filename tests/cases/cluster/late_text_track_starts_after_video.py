@@ -13,15 +13,17 @@ import re
 import subprocess
 import sys
 
-from audit_support import BINARY
-from cmaf_support import fetch_playlist
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from support.deployment import CONFIG_ARGUMENTS
+from support.environment import BINARY, IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import fetch_playlist
+from support.runner import run_case
 
 TEXT_TRACK = {"name": "english", "kind": "text", "codecs": "wvtt", "bandwidth": 1000}
 
 
 async def run_command(cluster: GatewayCluster, arguments: str) -> None:
-    command = [BINARY, *arguments.split(), "--config", "livetier.toml"]
+    command = [BINARY, *arguments.split(), *CONFIG_ARGUMENTS]
     await asyncio.to_thread(subprocess.run, command, cwd=cluster.directory, check=True)
 
 
@@ -56,4 +58,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,6 +1,5 @@
 """The gateway whose encoder started later can win a new stream, and the other one's confirmed start is discarded.
 
-Promise: docs/gateway.md ("The first gateway publishes"; a standby takes over "at once, if it has earlier media").
 Trigger: no fault. Two redundant encoders upload whole 4 s segments, and start 3 s apart. It is a race, so the script uses 16 streams.
 Expected: each stream starts with the first encoder's first fragment.
 --control: the second encoder starts 10 s later, when the stream exists.
@@ -8,8 +7,11 @@ Expected: each stream starts with the first encoder's first fragment.
 
 import asyncio
 
-from encoder_support import start_dash_encoder, wait_for_exit
-from gateway_support import *
+from support.environment import IS_CONTROL
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import probe_frames, read_track
+from support.runner import run_case
 
 
 async def check_start(cluster, index: int) -> None:
@@ -33,4 +35,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

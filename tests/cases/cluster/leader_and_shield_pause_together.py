@@ -9,8 +9,14 @@ a run is void if its only refusals are in elections that a busy machine has made
 With --control, only the shield pauses.
 """
 
-from audit_support import *
-from delivery_support import IS_CONTROL
+import asyncio
+import sys
+
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, get_time, log_event
+from support.publisher import Publisher
+from support.runner import run_case
+from support.viewer import start_viewers, summarize_viewers
 
 IS_SLOW = "slow" in sys.argv
 # The edge's hold, less the round trips of the confirmations before and after the election.
@@ -51,4 +57,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, edge_count=1)
+    run_case(run_scenario, Cluster(edge_count=1))

@@ -1,6 +1,5 @@
 """A failover between two encoders on one timeline has a discontinuity, unless the first one stops at a segment's end.
 
-Promise: docs/gateway.md ("without a discontinuity if their sections are equal").
 Trigger: two encoders count from the Unix epoch, with equal sections and key frames, and different samples. The selected
 one stops within a segment. Each stream has another phase.
 Expected: no discontinuity.
@@ -10,8 +9,10 @@ Expected: no discontinuity.
 import asyncio
 import time
 
-from gateway_support import IS_CONTROL, run_case
-from ingest_history_support import Run, Stream
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.ingest_history import Run, Stream
+from support.runner import run_case
 
 
 async def send_runs(stream: Stream, duration_s: float) -> None:
@@ -34,4 +35,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -2,7 +2,7 @@
 
 Usage: locked_switch_breaks_players.py [--control] [--helpers] [--allow-repeated-part] [PLAYER...]
 PLAYER is hls.js, shaka, shaka-dash or dash.js
-Promise: P2a, and docs/sources.md ("Interchangeable runs").
+Promise: P2a.
 Trigger: the runs count from the Unix epoch, with equal sections and key frames, and different samples. Each stops at
 another phase of a segment, while its successor is running.
 Expected: no fatal error, no frame number that falls, no freeze of over 4 s (6 s with --allow-long-freeze), and no skip of over a segment and 1 s.
@@ -17,9 +17,10 @@ import sys
 import time
 from dataclasses import dataclass
 
-from audit_support import HOST, get_time, log_event
-from cmaf_support import H264_OPTIONS, edit_boxes, encode_track, list_boxes
-from players_support import FRAME_RATE, IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
+from support.boxes import edit_boxes, list_boxes
+from support.browser import FRAME_RATE, get_edge_url, run_player_case, wait_for_segment
+from support.environment import HOST, IS_CONTROL, get_time, log_event
+from support.ffmpeg import H264_OPTIONS, encode_track
 
 # (kind, manifest)
 PLAYERS = {
@@ -42,25 +43,34 @@ class Fragment:
     data: bytes
 
 
+def list_fragments(init: bytes, fragments: list[bytes]) -> list[Fragment]:
+    """Returns all but the last of `fragments` with their decode times."""
+    times_s = [int.from_bytes(list_boxes(data, b"tfdt")[0][4:], "big") / read_timescale(init) for data in fragments]
+    return [Fragment(*range_s, data) for range_s, data in zip(itertools.pairwise(times_s), fragments)]
+
+
+def read_timescale(init: bytes) -> int:
+    return int.from_bytes(list_boxes(init, b"mdhd")[0][12:16], "big")
+
+
 def encode_locked_track(options: str, epoch_s: int, fragment_us=333_000) -> tuple[bytes, list[Fragment]]:
     """Returns the initialization section, and fragments whose decode times count from the Unix time `epoch_s`."""
     init, fragments = encode_track(options, DURATION_S, fragment_us)
-    timescale = int.from_bytes(list_boxes(init, b"mdhd")[0][12:16], "big")
-    times_s = [int.from_bytes(list_boxes(data, b"tfdt")[0][4:], "big") / timescale for data in fragments]
+    timescale = read_timescale(init)
 
     def shift_time(content: bytes) -> bytes:
         return content[:4] + struct.pack(">Q", int.from_bytes(content[4:], "big") + epoch_s * timescale)
 
     return init, [
-        Fragment(*range_s, edit_boxes(data, b"tfdt", shift_time))
-        for range_s, data in zip(itertools.pairwise(times_s), fragments)
+        Fragment(item.start_s, item.end_s, edit_boxes(item.data, b"tfdt", shift_time))
+        for item in list_fragments(init, fragments)
     ]
 
 
 def encode_run(variant: int, epoch_s: int) -> dict[str, tuple[bytes, list[Fragment]]]:
     """Each frame shows its number as 20 vertical bars. The variants differ in their samples, and one cuts its audio at other times."""
     bars = f"geq=lum='255*mod(floor(N/pow(2,X)),2)':cb='128+9*mod(N+{variant},3)':cr=128"
-    video = f"-f lavfi -i color=s=20x2:r={FRAME_RATE},{bars},scale={{}}:flags=neighbor {H264_OPTIONS}"
+    video = f"-f lavfi -i color=s=20x2:r={FRAME_RATE},{bars},scale={{}}:flags=neighbor {H264_OPTIONS} -g 60 -b:v 100k"
     audio = f"-f lavfi -i sine=f={440 + 100 * variant}:r=48000 -c:a aac"
     return {
         "high": encode_locked_track(video.format("160:90"), epoch_s),
@@ -69,7 +79,7 @@ def encode_run(variant: int, epoch_s: int) -> dict[str, tuple[bytes, list[Fragme
     }
 
 
-async def send_track(cluster, path: str, init: bytes, fragments: list[Fragment], epoch_s: int) -> None:
+async def send_track(cluster, path: str, init: bytes, fragments: list[Fragment], epoch_s: float) -> None:
     """Sends one long request. Each fragment leaves when the wall clock has reached its end."""
     await asyncio.sleep(epoch_s + fragments[0].start_s - time.time())
     reader, writer = await asyncio.open_connection(HOST, cluster.ports["gateway-1"] + 1)
@@ -131,4 +141,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -6,16 +6,24 @@ through a cold shield, whose links to the origins have 60 Mbit/s. These are the 
 Expected: each request gets 200 with the whole segment. With --control, the edge's link has that rate instead.
 """
 
-from history_support import *
+import asyncio
+import json
+import random
+
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, get_time, log_event
+from support.ingest import send_ingest
+from support.playlist import parse_playlist
+from support.runner import run_case
 
 SEGMENT_COUNT = 8
 PART_BYTES = 2_500_000
 LINK_BYTES_PER_S = 7_500_000
 
 
-async def run_scenario(cluster, is_control: bool) -> list[str]:
+async def run_scenario(cluster) -> list[str]:
     async def send_checked(suffix: str, method="PUT", body=b"") -> dict:
-        response = await cluster.send_ingest(f"final{suffix}", method, body)
+        response = await send_ingest(cluster, f"final{suffix}", method, body)
         assert response.is_success, f"{method} {suffix}: {response.describe()}"
         return json.loads(response.body)
 
@@ -32,14 +40,12 @@ async def run_scenario(cluster, is_control: bool) -> list[str]:
         for index, body in enumerate(parts):
             query = f"duration_us=1000000&independent={int(index == 0)}&last={int(index == 5)}"
             await send_checked(f"/tracks/v0/parts/{msn}/{index}?{query}", body=body)
-    for link in cluster.links:
-        if link[0] in cluster.edges if is_control else link[0] in cluster.shields and link[1] in cluster.origins:
-            cluster.set_link(link, "bytes_per_s", LINK_BYTES_PER_S)
+    cluster.set_links(cluster.shields, cluster.edges if IS_CONTROL else cluster.origins, bytes_per_s=LINK_BYTES_PER_S)
     for name in caches:
         cluster.start_node(name)
     assert await cluster.wait_until_ready(cluster.names), "the nodes are not ready"
     playlist = await cluster.fetch_from_edge("edge-1", f"/live/final/{epoch}/v0/dvr.m3u8")
-    assert playlist.is_success and parse_playlist(playlist.get_text()).first_msn == 0, playlist.describe()
+    assert playlist.is_success and parse_playlist(playlist.body.decode()).first_msn == 0, playlist.describe()
 
     violations = []
     for msn in range(SEGMENT_COUNT):
@@ -52,4 +58,4 @@ async def run_scenario(cluster, is_control: bool) -> list[str]:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, edge_count=1)
+    run_case(run_scenario, Cluster(edge_count=1))

@@ -1,16 +1,16 @@
 """A dropout of over 30 s in the encoder's source closes the audio's long request with 400, so the audio never returns.
 
-Promise: docs/encoders.md (a single frame that is longer than the part target is listed; only 60 s without data close a request).
 Trigger: the second documented ffmpeg command, whose input lacks 32 s of frames.
 Expected: the audio after the dropout is published.
 --control: a dropout of 28 s.
 """
 
-import os
 import sys
 import time
 
-from irregular_encoders import FIXED_GOP, MP4_MUXER, run_cluster
+from support.ffmpeg import FIXED_GOP, MP4_MUXER
+from support.real_media import MediaCluster
+from support.runner import run_case
 
 DROPOUT_END_S = 6.5 + (28 if "--control" in sys.argv else 32)
 
@@ -18,7 +18,7 @@ DROPOUT_END_S = 6.5 + (28 if "--control" in sys.argv else 32)
 def list_violations(cluster) -> list[str]:
     condition = f"not(between(t,6.5,{DROPOUT_END_S}))"
     source = f"testsrc2=s=96x64:r=30:d=50,select='{condition}'[out0];sine=r=48000:d=50,aselect='{condition}'[out1]"
-    url = cluster.get_gateway_url("final", "").replace("//", f"//encoder:{cluster.description['ingest_token']}@")
+    url = cluster.get_gateway_url("final", "").replace("//", f"//encoder:{cluster.read_token('ingest')}@")
     output = f"-method POST -auth_type basic {url}"
     violations = []
     try:
@@ -35,12 +35,4 @@ def list_violations(cluster) -> list[str]:
     return violations
 
 
-if __name__ == "__main__":
-    try:
-        with run_cluster(os.path.abspath(os.environ.get("LIVETIER", "target/release/livetier"))) as cluster:
-            violations = list_violations(cluster)
-    except Exception:
-        sys.excepthook(*sys.exc_info())
-        sys.exit(2)
-    print(*violations, f"violations: {len(violations)}", sep="\n")
-    sys.exit(1 if violations else 0)
+run_case(list_violations, MediaCluster())

@@ -1,6 +1,5 @@
 """The origins' CPU time grows with the number of stopped runs of one stream, until every stream stops.
 
-Promise: docs/sources.md (a stream can have 4,096 runs within its window).
 Trigger: an encoder in a crash loop starts 3,000 named runs, and each sends one fragment. A supervisor that restarts it
 every 2 s does that within the default window.
 Expected: afterwards, one healthy run of that stream costs the origins at most five times the CPU time that it cost before,
@@ -14,9 +13,11 @@ import json
 import os
 from pathlib import Path
 
-from audit_support import log_event
-from gateway_support import IS_CONTROL, build_init, run_case
-from ingest_history_support import Run, Sample, Stream, build_fragment
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.ingest_history import Run, Sample, Stream, build_fragment
+from support.runner import run_case
+from support.scripted_encoder import build_init
 
 RUN_COUNT = 10 if IS_CONTROL else int(os.environ.get("RUN_COUNT", "3000"))
 
@@ -60,4 +61,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

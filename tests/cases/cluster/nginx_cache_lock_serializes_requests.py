@@ -1,6 +1,6 @@
 """Behind nginx with request collapsing, concurrent requests for a protected stream were answered one by one, over 5 s.
 
-Promise: PB-23, and docs/cdn.md. P3a needs 1 s.
+Promise: P3a.
 Trigger: deploy/nginx/livetier.conf, which has `proxy_cache_lock on`. 12 clients with one token request one URL at once.
 Expected: every response arrives within 1.5 s. Media bodies are identical, and each blocking reload names the requested part.
 --control: no `proxy_cache_lock`.
@@ -13,7 +13,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-from audit_support import BASE_PORT, BINARY, HOST, Cluster, Publisher, log_event, run_audit
+from support.cluster import Cluster
+from support.environment import BASE_PORT, HOST, log_event
+from support.publisher import Publisher
+from support.runner import run_case
 
 CACHE_PORT = BASE_PORT + 49
 CACHE_TOKEN = "cache-secret"
@@ -29,13 +32,13 @@ http {
 
 async def run_scenario(cluster: Cluster) -> None:
     def run_token_command(*arguments: str) -> str:
-        return subprocess.check_output(
-            [BINARY, "playback-token", *arguments, "--config", "livetier.toml"], cwd=cluster.directory, text=True
-        ).strip()
+        return cluster.run_command(
+            "playback-token", *arguments, "--config", cluster.get_config_path("edge-1")
+        ).stdout.strip()
 
     run_token_command("add-key")
     token = run_token_command("create", "--stream", "final", "--ttl", "600")
-    with open(cluster.directory / "edge-1.toml", "a") as file:
+    with open(cluster.get_config_path("edge-1"), "a") as file:
         file.write('protected_streams = ["final"]\n')
         file.write(f'[[tokens]]\nscope = "cache"\nsha256 = "{hashlib.sha256(CACHE_TOKEN.encode()).hexdigest()}"\n')
     text = SHIPPED_PATH.read_text()
@@ -79,4 +82,4 @@ async def run_scenario(cluster: Cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, shield_count=1, edge_count=1)
+    run_case(run_scenario, Cluster(shield_count=1, edge_count=1))

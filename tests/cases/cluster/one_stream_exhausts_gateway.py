@@ -1,6 +1,5 @@
 """An encoder with a token for one stream stops the other streams of its gateway.
 
-Promise: SE-6 (a `--stream` token acts only on that stream). EN-13 documents the statuses, but not that another stream can cause them.
 Trigger: all nodes are healthy. With `resource=spool`, ffmpeg sends a clip without `-re`, and `spool_limit_mib` is 64.
 With `resource=buffer` and default settings, 17 uploads stall within a fragment of almost 16 MiB.
 Expected: every segment of the other stream gets 200, and is published within 2 s while the first one sends.
@@ -9,10 +8,13 @@ Expected: every segment of the other stream gets 200, and is published within 2 
 
 import asyncio
 import json
+import subprocess
 
-from audit_support import get_time
-from gateway_support import *
-from spoolleads_support import *
+from support.environment import HOST, IS_CONTROL, get_option, get_time, log_event
+from support.gateway import GatewayCluster, create_stream_token, log_gateway_counters
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import TIMESCALE, ScriptedEncoder, build_fragment, build_init
 
 RESOURCE = get_option("resource", "spool")
 MAX_DELAY_S = 2
@@ -149,4 +151,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, settings="[gateway]\nspool_limit_mib = 64" * (RESOURCE == "spool"))
+    run_case(run_scenario, GatewayCluster(settings="[gateway]\nspool_limit_mib = 64" * (RESOURCE == "spool")))

@@ -7,7 +7,11 @@ once, without a discontinuity. --control starts the replacement at the next segm
 import asyncio
 import time
 
-from gateway_support import IS_CONTROL, GatewayCluster, ScriptedEncoder, read_tags, run_case
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -31,4 +35,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

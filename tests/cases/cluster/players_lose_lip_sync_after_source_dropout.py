@@ -1,7 +1,7 @@
 """After a dropout of the encoder's source, Shaka plays audio seconds before its video, and dash.js freezes.
 
 Usage: players_lose_lip_sync_after_source_dropout.py [shaka|dash.js|hls.js] [DROPOUT_SECONDS, default 5] [--control]
-Promise: P2b and PB-21.
+Promise: P2b.
 Trigger: the documented ffmpeg command reads MPEG-TS over UDP on loopback, and a relay drops the datagrams for 5 s.
 Expected: 30 s later the player plays, and its audio and video buffers have timestamp offsets within 1 s of each other.
 --control: the relay drops nothing.
@@ -12,10 +12,9 @@ import shlex
 import subprocess
 import sys
 
-from audit_support import BASE_PORT, HOST, get_time, log_event
-from irregular_encoders import DASH_MUXER, FIXED_GOP
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
-from run_names import create_run_path
+from support.browser import get_edge_url, run_player_case, wait_for_segment
+from support.environment import BASE_PORT, HOST, IS_CONTROL, create_run_path, get_time, log_event
+from support.ffmpeg import DASH_MUXER, FIXED_GOP
 
 ARGUMENTS = [argument for argument in sys.argv[1:] if not argument.startswith("--")]
 PLAYER = ARGUMENTS[0] if ARGUMENTS else "shaka"
@@ -77,4 +76,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -1,4 +1,4 @@
-"""P2a, PB-21: hls.js with the loader, and dash.js, keep their position through an edge's outage.
+"""hls.js with the loader, and dash.js, keep their position through an edge's outage.
 
 Trigger: both edges are cut off for 12 s, just after the first part of a video segment. `--control` cuts after the fourth.
 Expected: no player skips frames.
@@ -9,14 +9,13 @@ import asyncio
 import itertools
 import json
 
-from audit_support import LINK_SILENT, get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, send_to_origin, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, get_time, log_event
 
 
 async def wait_for_next_part(cluster, part: int) -> None:
-    while (
-        json.loads((await send_to_origin(cluster, "GET", "/v1/streams/final")).body)["tracks"][0]["next_part"] != part
-    ):
+    while json.loads((await cluster.send_to_origin("/v1/streams/final")).body)["tracks"][0]["next_part"] != part:
         await asyncio.sleep(0.03)
 
 
@@ -46,4 +45,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

@@ -8,8 +8,8 @@ import asyncio
 import collections
 import re
 
-from audit_support import get_time, log_event
-from players_support import get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import get_time, log_event
 
 SECOND_RUN_FRAME = 100_000
 PLAYERS = [("hls.js", "master.m3u8"), ("shaka", "master.m3u8"), ("dash.js", "manifest.mpd")]
@@ -52,4 +52,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -1,11 +1,17 @@
 """After the documented rotation of the authority, a running `livetier publish` cannot connect to any origin again.
 
-Promise: SE-7.
 Trigger: the three steps of docs/security.md, and then its rolling restart. `--control` renews the certificates instead.
 Expected: the stream advances after each origin's restart.
 """
 
-from operator_procedure_support import *
+import shutil
+import subprocess
+import time
+
+from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
+from support.environment import BINARY, IS_CONTROL, require_condition, wait_until_blocking
+from support.procedures import get_stream, log_command
+from support.runner import run_case
 
 ROTATION_STEPS = (
     "cat old-ca.pem next/ca.pem > cluster/ca.pem",
@@ -17,7 +23,9 @@ ROTATION_STEPS = (
 def find_violations(deployment: Deployment) -> list[str]:
     deployment.start_cluster()
     deployment.start_process("publish", [BINARY, "publish", *CONFIG_ARGUMENTS, "--stream", "final", "--demo"])
-    require_condition(wait_until(lambda: get_stream(deployment, "final").get("started"), 15), "no stream after 15 s")
+    require_condition(
+        wait_until_blocking(lambda: get_stream(deployment, "final").get("started"), 15), "no stream after 15 s"
+    )
     if IS_CONTROL:
         deployment.apply_changes("--renew")
     else:
@@ -28,13 +36,13 @@ def find_violations(deployment: Deployment) -> list[str]:
             deployment.apply_changes()
     for name in ORIGINS:
         log_command(deployment, "status", "--check")
-        deployment.restart_node(deployment.nodes[name])
+        deployment.restart_node(name)
         time.sleep(1)
         position = deployment.get_live_position("final")
-        if not wait_until(lambda position=position: deployment.get_live_position("final") > position, 20):
+        if not wait_until_blocking(lambda position=position: deployment.get_live_position("final") > position, 20):
             log_command(deployment, "status", "--check")
             return [f"the stream stays at {position} for 20 s after the restart of {name}, with all origins ready"]
     return []
 
 
-run_case(find_violations)
+run_case(find_violations, Deployment())

@@ -1,18 +1,25 @@
 """After `recover`, a gateway discards the spool of a track that was added in the lost interval.
 
-Promise: docs/gateway.md: media that got 200 is published from the spool.
 Trigger: origin-1 is down while the audio track joins the stream. The other two origins are lost, the gateway spools
 for 10 s, and the operator runs `livetier recover`. `--control` adds the track before origin-1 stops.
 Expected: each segment that got 200 after the origins stopped is published.
 """
 
-import operator_procedure_support
-from operator_procedure_support import *
+import shutil
+import signal
+import time
+
+from support import procedures
+from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
+from support.environment import IS_CONTROL, log_event, require_condition
+from support.procedures import TaggedEncoder, check_encoders, start_nodes, stop_nodes
+from support.runner import run_case
+from support.scripted_encoder import build_init
 
 
 def find_violations(deployment: Deployment) -> list[str]:
     deployment.start_cluster()
-    operator_procedure_support.TRACKS = ("video",)
+    procedures.TRACKS = ("video",)
     encoder = TaggedEncoder(deployment)
     time.sleep(9)
     if not IS_CONTROL:
@@ -21,12 +28,12 @@ def find_violations(deployment: Deployment) -> list[str]:
     options = {"method": "PUT", "body": encoder.inits["audio"], "token": encoder.token}
     response = deployment.send_cleartext("gateway-1", f"/v1/cmaf/{encoder.run_path}/audio/init.mp4", **options)
     require_condition(response.status == 200, f"the audio section got {response}")
-    operator_procedure_support.TRACKS = ("video", "audio")
+    procedures.TRACKS = ("video", "audio")
     time.sleep(10)
     stop_nodes(deployment, ORIGINS, signal.SIGKILL)
     first_spooled_segment = max(segment for _, segment in encoder.statuses) + 2
     for name in ORIGINS[1:]:
-        shutil.rmtree(get_data_directory(deployment, name))
+        shutil.rmtree(deployment.get_data_directory(name))
     time.sleep(8)
     start_nodes(deployment, ORIGINS)
     time.sleep(2)
@@ -39,4 +46,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return check_encoders(deployment, [encoder])
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,6 +1,6 @@
 """The gateway cuts an encoder's regular 3 s segments into 2 s + 1 s. No fault.
 
-Promise: PB-20, PB-21, P2b.
+Promise: P2b.
 Trigger: stock ffmpeg with `-seg_duration 3 -g 30`: constant segments, and a key frame every second.
 Expected: every video segment in the MPD lasts 3 s, so the one that the clock makes current is at the live edge.
 --control: `-g 90`, so that a segment has one key frame.
@@ -11,8 +11,11 @@ import json
 import re
 import time
 
-from encoder_support import count_published_samples, start_dash_encoder
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from support.environment import IS_CONTROL
+from support.ffmpeg import start_dash_encoder
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -37,4 +40,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,6 @@
 """A track that was silent during an outage of the origins loses the media that it spooled after it returned.
 
 Usage: rejoined_track_lost_from_backlog.py [race] [--control]
-Promise: EN-8 (parts spooled without a quorum are all published afterwards), EN-5 (a silent track rejoins).
 Trigger: the origins have no quorum for 36 s. In that time the audio is silent for 8 s, and then continues. 10 s later the encoder
 restarts. With `race` it does not restart, and the loss depends on a race with the origin's padding, in about 1 run of 4.
 Expected: the confirmed segments are published. At most 1 may be lost at the rejoin.
@@ -11,8 +10,12 @@ Expected: the confirmed segments are published. At most 1 may be lost at the rej
 import asyncio
 import sys
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SILENT_SEGMENTS = range(5, 9)
 SEGMENT_COUNT = 30 if "race" in sys.argv else 14
@@ -45,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

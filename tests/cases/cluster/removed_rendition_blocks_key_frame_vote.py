@@ -8,8 +8,11 @@ Expected: every segment starts with a key frame.
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from support.environment import IS_CONTROL
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -24,4 +27,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

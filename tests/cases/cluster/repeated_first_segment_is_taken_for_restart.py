@@ -1,12 +1,15 @@
 """An encoder that reconnects and repeats its section and its first segment loses the next 3 segments of that track.
 
-Promise: EN-7 (repeated segments are published once, in order).
 Trigger: the video connection is re-established just after segment 0. The encoder sends the same section and the same segment again.
 Expected: the repetition has no effect.
 --control: the same reconnection after segment 3, with that segment repeated.
 """
 
-from gateway_support import *
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, list_repeated_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 REPEATED_SEGMENT = 3 if IS_CONTROL else 0
 
@@ -28,4 +31,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,12 +1,16 @@
 """A segment that is repeated across the gateway's upgrade is published twice.
 
-Promise: CHANGELOG.md: "A request that is repeated across a gateway restart is published once".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: after step 4, the encoder repeats its last segment, as after a lost reply. `--control` starts with the new release.
 Expected: each fragment is published once.
 """
 
-from operator_procedure_support import *
+import time
+
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL
+from support.procedures import TRACKS, TaggedEncoder, check_encoders, restart_nodes
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -32,4 +36,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return check_encoders(deployment, [encoder])
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,6 +1,5 @@
 """A restarted encoder whose burst ends just after the previous run's timestamps is published under that run's section.
 
-Promise: docs/encoders.md, a restart is one discontinuity, with its own initialization section (G67).
 Trigger: the first run lasts 4 s. The second one has another width, and sends its first 4 to 5 s at once.
 Expected: both runs, complete, each with its section. Without run names the second may get 409 instead.
  `--control` omits the burst.
@@ -8,20 +7,13 @@ Expected: both runs, complete, each with its section. Without run names the seco
 
 import asyncio
 
-from audit_support import get_time
-from gateway_support import (
-    IS_CONTROL,
-    GatewayCluster,
-    ScriptedEncoder,
-    format_segments,
-    list_lost_segments,
-    log_event,
-    read_track,
-    run_case,
-)
-from recordings import fetch_cluster_recordings, list_recorded_tags
-from run_names import HAS_RUN_NAMES
-from second_encoder_support import check_sections, run_encoder
+from support.environment import HAS_RUN_NAMES, IS_CONTROL, get_time, log_event
+from support.gateway import GatewayCluster
+from support.published import format_segments, list_lost_segments, read_track
+from support.recordings import fetch_cluster_recordings, list_recorded_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
+from support.second_encoder import check_sections, run_encoder
 
 SEGMENT_COUNT = 8
 
@@ -53,4 +45,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,6 @@
 """An encoder that restarts inside a new stream's first segment loses confirmed media, and its stream stays misdefined.
 
 Usage: restart_in_first_segment_loses_media.py [long-segments|whole-segments] [--control]
-Promise: docs/encoders.md (200 only if each fragment is stored for publication; a restart gives one discontinuity).
 Trigger: the documented ffmpeg command stops after 1 s, and starts again at once with the same settings.
   long-segments   -seg_duration 4 -g 120
   whole-segments  -seg_duration 2 with one fragment in each segment
@@ -9,11 +8,12 @@ Expected: all frames, one discontinuity, a key frame at each segment's start, an
 --control: the first run lasts 5 s.
 """
 
-import os
 import sys
 import time
 
-from irregular_encoders import FIXED_GOP, format_live_inputs, run_cluster
+from support.ffmpeg import FIXED_GOP
+from support.real_media import MediaCluster, format_live_inputs
+from support.runner import run_case
 
 OPTIONS = "-streaming 0 -ldash 0 -frag_type none" if "whole-segments" in sys.argv else "-seg_duration 4 -g 120"
 FIRST_RUN_S, SECOND_RUN_S = 5 if "--control" in sys.argv else 1, 16
@@ -40,12 +40,4 @@ def list_violations(cluster) -> list[str]:
     return violations
 
 
-if __name__ == "__main__":
-    try:
-        with run_cluster(os.path.abspath(os.environ.get("LIVETIER", "target/release/livetier"))) as cluster:
-            violations = list_violations(cluster)
-    except Exception:
-        sys.excepthook(*sys.exc_info())
-        sys.exit(2)
-    print(*violations, f"violations: {len(violations)}", sep="\n")
-    sys.exit(1 if violations else 0)
+run_case(list_violations, MediaCluster())

@@ -1,14 +1,16 @@
 """An encoder that restarts with continuous timestamps loses its first segment if they overlap by a few frames.
 
-Promise: docs/encoders.md, an encoder restart gives "one discontinuity", and `other_encoder` needs another encoder (G34).
 Trigger: ffmpeg publishes 12.1 s and exits. The next one starts at once with `-output_ts_offset 12`. No fault.
 Expected: all 363 + 300 frames. `--control` uses `-output_ts_offset 12.5`.
 """
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, run_case
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 OPTIONS = "-format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative"
 
@@ -29,4 +31,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

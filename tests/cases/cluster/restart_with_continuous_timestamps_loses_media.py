@@ -1,6 +1,5 @@
 """An encoder whose timestamps follow a clock restarts quickly, and the gateway drops its first two video segments.
 
-Promise: EN-4 (all tracks continue at the first segment that all of them have), BR-4.
 Trigger: ffmpeg with one long request per track sends 0 to 7 s. It restarts with timestamps from 7.7 s, as with `-copyts`
 or wall-clock timestamps. Both tracks are complete from the first frame of the second run.
 Expected: all 210 + 480 frames are published.
@@ -10,10 +9,11 @@ Expected: all 210 + 480 frames are published.
 import asyncio
 import subprocess
 
-from audit_support import HOST
-from encoder_support import H264_OPTIONS, count_published_samples, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
-from run_names import create_run_path
+from support.environment import HOST, IS_CONTROL, create_run_path
+from support.ffmpeg import H264_OPTIONS, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 
 async def run_encoder(cluster: GatewayCluster, duration_s: int, offset_s: float) -> None:
@@ -44,4 +44,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

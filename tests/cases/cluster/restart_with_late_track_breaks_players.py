@@ -1,7 +1,6 @@
 """An encoder restarts, and one of its tracks starts later than the other: Shaka loses lip sync, and dash.js freezes.
 
 Usage: restart_with_late_track_breaks_players.py [shaka|dash.js|hls.js] [video|audio] [DELAY_SECONDS] [--control]
-Promise: PB-21, and docs/encoders.md (`+frag_discont` keeps the lip sync of a source with a late track).
 Trigger: the documented ffmpeg command restarts, and its video starts 0.8 s after its audio (1.2 s for dash.js), as with
 `-c copy` of a source that is joined between two key frames.
 Expected: 20 s later the player plays, and its audio and video buffers have timestamp offsets within 0.4 s.
@@ -13,10 +12,9 @@ import shlex
 import subprocess
 import sys
 
-from audit_support import HOST, get_time, log_event
-from irregular_encoders import DASH_MUXER, FIXED_GOP
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
-from run_names import create_run_path
+from support.browser import get_edge_url, run_player_case, wait_for_segment
+from support.environment import HOST, IS_CONTROL, create_run_path, get_time, log_event
+from support.ffmpeg import DASH_MUXER, FIXED_GOP
 
 ARGUMENTS = dict(enumerate(argument for argument in sys.argv[1:] if not argument.startswith("--")))
 PLAYER, LATE_KIND = ARGUMENTS.get(0, "shaka"), ARGUMENTS.get(1, "video")
@@ -64,4 +62,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -1,6 +1,5 @@
 """With a standby, a restart whose video starts late loses confirmed media.
 
-Promise: docs/gateway.md, a standby discards only media that the active gateway has published; a restart is one discontinuity.
 Trigger: one encoder sends the same media to two gateways. It restarts, and its video then starts 1.1 to 1.7 s after
 its audio. There is no fault.
 Expected: every confirmed fragment is published once. `--control` starts both tracks together. `--single` omits the standby.
@@ -9,8 +8,11 @@ Expected: every confirmed fragment is published once. `--control` starts both tr
 import asyncio
 import sys
 
-from audit_support import get_time
-from gateway_support import IS_CONTROL, GatewayCluster, ScriptedEncoder, list_lost_segments, read_tags, run_case
+from support.environment import IS_CONTROL, get_time
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 GATEWAY_COUNT = 1 if "--single" in sys.argv else 2
 
@@ -48,4 +50,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=GATEWAY_COUNT)
+    run_case(run_scenario, GatewayCluster(gateway_count=GATEWAY_COUNT))

@@ -1,7 +1,5 @@
 """A restarted encoder that sends a burst is taken for its predecessor when it reaches that one's last timestamp.
 
-Promise: docs/gateway.md, confirmed media "is published once, in order, with its own initialization section";
-docs/encoders.md, an encoder restart gives "one discontinuity", and `other_encoder` needs another encoder.
 Trigger, without a fault. The first ffmpeg publishes at 96x64 and exits. The second one sends 128x72:
   immediate  after a run of 12 s, it starts at once and copies a 30 s file at 20 times real time, in whole segments
   later      after a run of 12 s, it starts 10 s later and copies that file at 5 times real time
@@ -14,10 +12,11 @@ import asyncio
 import os
 import subprocess
 
-from audit_support import HOST
-from encoder_support import H264_OPTIONS, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, probe_frames, read_track, run_case
-from run_names import HAS_RUN_NAMES, create_run_path
+from support.environment import HAS_RUN_NAMES, HOST, IS_CONTROL, create_run_path, log_event
+from support.ffmpeg import H264_OPTIONS, start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import probe_frames, read_track
+from support.runner import run_case
 
 OPTIONS = "-format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative"
 WHOLE_SEGMENTS = "-streaming 0 -ldash 0 -frag_type none"
@@ -86,4 +85,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

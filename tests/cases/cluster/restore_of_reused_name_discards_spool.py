@@ -1,13 +1,20 @@
 """After a restore or `recover`, a gateway takes an earlier stream's deletion or end for that of its own stream.
 
-Promise: docs/gateway.md: spooled media is published; "A stream that was lost whole is created again".
 Trigger: a rehearsal uses the name `final`, and origin-1 is backed up. The rehearsal's stream is `deleted` (default),
 `ended` or `idle` in the backup. The name is then used for a new stream. The origins are lost and restored as
-docs/origin.md says: one backup, two empty directories and `livetier recover`. `--control` rehearses under another name.
+docs/recovery.md says: one backup, two empty directories and `livetier recover`. `--control` rehearses under another name.
 Expected: each segment that got 200 after the origins stopped is published, and the encoder is not refused.
 """
 
-from operator_procedure_support import *
+import shutil
+import signal
+import sys
+import time
+
+from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
+from support.environment import IS_CONTROL, require_condition
+from support.procedures import TaggedEncoder, check_encoders, log_command, start_nodes, stop_nodes
+from support.runner import run_case
 
 BACKUP_STATE = next((word for word in sys.argv[1:] if word[0] != "-"), "deleted")
 
@@ -30,7 +37,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     elif BACKUP_STATE == "ended":
         change_rehearsal("POST", "/end", "ingest")
     time.sleep(1)
-    shutil.copytree(get_data_directory(deployment, "origin-1"), deployment.directory / "backup")
+    shutil.copytree(deployment.get_data_directory("origin-1"), deployment.directory / "backup")
     if BACKUP_STATE != "deleted":
         change_rehearsal("DELETE", "", "admin")
     encoder = TaggedEncoder(deployment, "final", "b")
@@ -38,8 +45,8 @@ def find_violations(deployment: Deployment) -> list[str]:
     stop_nodes(deployment, ORIGINS, signal.SIGKILL)
     first_spooled_segment = max(segment for _, segment in encoder.statuses) + 2
     for name in ORIGINS:
-        shutil.rmtree(get_data_directory(deployment, name))
-    shutil.copytree(deployment.directory / "backup", get_data_directory(deployment, "origin-1"))
+        shutil.rmtree(deployment.get_data_directory(name))
+    shutil.copytree(deployment.directory / "backup", deployment.get_data_directory("origin-1"))
     time.sleep(8)
     start_nodes(deployment, ORIGINS)
     time.sleep(2)
@@ -52,4 +59,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return check_encoders(deployment, [encoder]) + [f"the encoder got {error}" for error in encoder.errors]
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -10,20 +10,24 @@ import re
 import socket
 import subprocess
 
-from checker_support import HOST, VoidRun, run_case
+from support.deployment import Deployment
+from support.environment import HOST, VoidRun
+from support.runner import run_case
 
 TCP_RTO_MIN_US = 45
 
 
-def find_bug(cluster):
-    with socket.create_connection((HOST, cluster.edge_port)) as client:
+def find_bug(deployment):
+    deployment.start_cluster()
+    port = deployment.nodes["edge-1"].base_port + 1
+    with socket.create_connection((HOST, port)) as client:
         try:
             client.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US)
         except OSError as error:
             raise VoidRun(f"Linux {os.uname().release} lacks TCP_RTO_MIN_US") from error
-        command = ["ss", "-tinH", f"sport = :{cluster.edge_port} and dport = :{client.getsockname()[1]}"]
+        command = ["ss", "-tinH", f"sport = :{port} and dport = :{client.getsockname()[1]}"]
         timeout_ms = float(re.search(r"rto:([\d.]+)", subprocess.check_output(command, text=True))[1])
     return f"three losses take {7 * timeout_ms:.0f} ms" if 7 * timeout_ms >= 1000 else None
 
 
-run_case(find_bug)
+run_case(find_bug, Deployment())

@@ -1,13 +1,19 @@
 """A retry after a gateway's crash gets 409, and its segment is published as two, of which the second does not decode.
 
-Promise: docs/encoders.md ("The gateway restarts: It continues each track"; a repeated request gets 200).
 Trigger: commits take over 100 ms from the middle of a segment on, so only its later parts are on disk.
 The gateway is killed before the segment ends and started at once, and the encoder repeats the request.
 Expected: each video segment has 60 decodable frames.
 --control: commits stay fast.
 """
 
-from replay_support import *
+import asyncio
+import re
+
+from support.environment import IS_CONTROL, get_time, log_event
+from support.gateway import GatewayCluster
+from support.published import read_track, summarize_frames
+from support.replay import Replay, record_media
+from support.runner import run_case
 
 
 async def run_scenario(cluster) -> None:
@@ -30,4 +36,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,6 +1,5 @@
 """A gateway that restarts with a spool publishes it after the newer media of the gateway that took over.
 
-Promise: EN-11 (a returning gateway is the standby), EN-7 (published once, in order).
 Trigger: the origins lose their quorum for 10 s, and the active gateway crashes at the end of that time. The standby takes over.
 After the encoders have stopped, the first gateway is restarted with its own disk.
 Expected: the stream never goes back to older media.
@@ -10,8 +9,12 @@ Expected: the stream never goes back to older media.
 import asyncio
 import itertools
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -39,4 +42,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -8,7 +8,15 @@ the whole `data_dir`.
 Expected: the origins refuse to start, or no URI is acknowledged for two bodies and the edge serves the new parts.
 """
 
-from operator_procedure_support import *
+import random
+import shutil
+import sys
+import time
+
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL, log_event, wait_until_blocking
+from support.procedures import ThreadedPublisher, fetch_from_edge, restart_nodes, start_nodes, stop_nodes
+from support.runner import run_case
 
 RESTORED_PATH = "log" if "--restore-logs" in sys.argv else "." if "--restore-directories" in sys.argv else None
 
@@ -16,7 +24,7 @@ RESTORED_PATH = "log" if "--restore-logs" in sys.argv else "." if "--restore-dir
 def find_violations(deployment: Deployment) -> list[str]:
     use_previous_release(deployment)
     deployment.start_cluster()
-    publisher = Publisher(deployment)
+    publisher = ThreadedPublisher(deployment)
     time.sleep(2)
     publisher.stop()
     publisher.is_stopping = False
@@ -37,27 +45,27 @@ def find_violations(deployment: Deployment) -> list[str]:
     deployment.apply_changes()
     stop_nodes(deployment, ORIGINS)
     for name in ORIGINS:
-        shutil.copytree(get_data_directory(deployment, name), deployment.directory / f"copy-{name}")
+        shutil.copytree(deployment.get_data_directory(name), deployment.directory / f"copy-{name}")
     start_nodes(deployment, ORIGINS)
     restart_caches()
     upgraded_bodies = publish_parts(0 if IS_CONTROL else 18)
     use_previous_release(deployment)
     stop_nodes(deployment, ORIGINS)
     for name in ORIGINS:
-        data_directory = get_data_directory(deployment, name)
+        data_directory = deployment.get_data_directory(name)
         if RESTORED_PATH:
             shutil.rmtree(data_directory / RESTORED_PATH)
             shutil.copytree(deployment.directory / f"copy-{name}" / RESTORED_PATH, data_directory / RESTORED_PATH)
         else:
             data_directory.rename(data_directory.with_suffix(".upgraded"))
     start_nodes(deployment, ORIGINS)
-    processes = [deployment.get_process(deployment.nodes[name]) for name in ORIGINS]
-    if RESTORED_PATH and wait_until(lambda: all(process.poll() for process in processes), 3):
+    processes = [deployment.processes[name] for name in ORIGINS]
+    if RESTORED_PATH and wait_until_blocking(lambda: all(process.poll() for process in processes), 3):
         log_event("the origins refuse to start")
         return []
     restart_caches()
     if not RESTORED_PATH:
-        Publisher(deployment).stop()
+        ThreadedPublisher(deployment).stop()
     new_bodies = publish_parts(18)
     if count := len(new_bodies.keys() & upgraded_bodies.keys()):
         return [f"{count} of 18 new parts have the URI of other bytes"]
@@ -68,4 +76,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return [f"{count} of 18 acknowledged URIs return other bytes with status 200"] * bool(count)
 
 
-run_case(find_violations)
+run_case(find_violations, Deployment())

@@ -6,7 +6,22 @@ origins, each with the runbook's answer; the rotation of the ingest token; and t
 Expected: every command succeeds, and each confirmed fragment is published once.
 """
 
-from operator_procedure_support import *
+import shutil
+import signal
+import time
+
+from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
+from support.environment import wait_until_blocking
+from support.procedures import (
+    RecordingViewer,
+    TaggedEncoder,
+    check_encoders,
+    find_leader,
+    log_command,
+    start_nodes,
+    stop_nodes,
+)
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -19,16 +34,16 @@ def find_violations(deployment: Deployment) -> list[str]:
 
     def check_status() -> None:
         arguments = ("status", "--check", *CONFIG_ARGUMENTS)
-        wait_until(lambda: deployment.run_command(*arguments, is_checked=False).returncode == 0, 30)
+        wait_until_blocking(lambda: deployment.run_command(*arguments, is_checked=False).returncode == 0, 30)
         run_step("status --check")
 
     deployment.start_cluster()
-    encoder, viewer = TaggedEncoder(deployment), Viewer(deployment, ["final"])
+    encoder, viewer = TaggedEncoder(deployment), RecordingViewer(deployment, ["final"])
     time.sleep(5)
     check_status()
     stop_nodes(deployment, ["edge-2", "shield-1"], signal.SIGKILL)
     run_step("steer --weights a=100,b=0")
-    shutil.rmtree(get_data_directory(deployment, "shield-1"))
+    shutil.rmtree(deployment.get_data_directory("shield-1"))
     start_nodes(deployment, ["edge-2", "shield-1"])
     for command in ("steer --weights a=50,b=50 --duration 300", "drain edge-2", "drain edge-2 --undo"):
         run_step(command)
@@ -50,11 +65,11 @@ def find_violations(deployment: Deployment) -> list[str]:
     violations += [f"the revoked token gets {status}"] * (status != 401)
     violations += viewer.check_bodies()
 
-    survivor = deployment.find_leader().name
+    survivor = find_leader(deployment)
     lost_origins = [name for name in ORIGINS if name != survivor]
     stop_nodes(deployment, lost_origins, signal.SIGKILL)
     for name in lost_origins:
-        shutil.rmtree(get_data_directory(deployment, name))
+        shutil.rmtree(deployment.get_data_directory(name))
     start_nodes(deployment, lost_origins)
     time.sleep(2)
     run_step("recover --accept-data-loss")
@@ -70,4 +85,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return violations + check_encoders(deployment, [encoder])
 
 
-run_case(find_violations, shield_count=2, edge_count=2, has_gateway=True)
+run_case(find_violations, Deployment(shield_count=2, edge_count=2, gateway_count=1))

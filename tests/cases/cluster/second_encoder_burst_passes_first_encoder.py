@@ -1,6 +1,5 @@
 """A second encoder's burst displaces the healthy encoder's segments, whose later ones get the second one's section.
 
-Promise: docs/encoders.md, a second encoder "gets 409 `other_encoder` until the first falls silent".
 Trigger: the first encoder runs without a fault. After 4.6 to 7.3 s a second one starts with another width, sends its
 first 9 s at once, which passes the first one's timestamps, and stops after 10 s of media.
 Expected: only the first encoder's segments, with its section. `--control` omits the burst.
@@ -8,8 +7,9 @@ Expected: only the first encoder's segments, with its section. `--control` omits
 
 import asyncio
 
-from gateway_support import GatewayCluster, run_case
-from second_encoder_support import check_stream
+from support.gateway import GatewayCluster
+from support.runner import run_case
+from support.second_encoder import check_stream
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -20,4 +20,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

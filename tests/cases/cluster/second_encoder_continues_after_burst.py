@@ -1,6 +1,5 @@
 """A second encoder's segment replaces the healthy encoder's, whose request is suspended after the second one's burst.
 
-Promise: docs/encoders.md, a second encoder "gets 409 `other_encoder` until the first falls silent".
 Trigger: the first encoder runs without a fault. After 5.2 to 5.7 s a second one starts with another width, sends its
 first 5 s at once, and continues in real time. Its requests then follow the first encoder's by 0.2 to 0.7 s.
 Expected: only the first encoder's segments, with its section. `--control` omits the burst.
@@ -8,8 +7,9 @@ Expected: only the first encoder's segments, with its section. `--control` omits
 
 import asyncio
 
-from gateway_support import GatewayCluster, run_case
-from second_encoder_support import check_stream
+from support.gateway import GatewayCluster
+from support.runner import run_case
+from support.second_encoder import check_stream
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -21,4 +21,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,5 @@
 """A second encoder with another frame rate displaces a healthy encoder, and is published with the first one's section.
 
-Promise: docs/encoders.md, a second encoder "gets 409 `other_encoder` until the first falls silent"; docs/gateway.md, media
-is published "with its own initialization section". The encoders never send the same media time at the same time.
 Trigger: ffmpeg publishes 25 frames a second (timescale 12800). 3 to 5 s later, a second ffmpeg sends 30 frames a second
 (timescale 15360) to the same name. Three streams cover three delays. No fault.
 Expected: each stream has all 1,000 frames of the first encoder, and none of the second.
@@ -10,9 +8,12 @@ Expected: each stream has all 1,000 frames of the first encoder, and none of the
 
 import asyncio
 
-from encoder_support import H264_OPTIONS, find_box, iterate_boxes, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, read_track, run_case
-from run_names import HAS_RUN_NAMES
+from support.boxes import find_box, iterate_boxes
+from support.environment import HAS_RUN_NAMES, IS_CONTROL, log_event
+from support.ffmpeg import H264_OPTIONS, start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import read_track
+from support.runner import run_case
 
 DURATION_S = 40
 # Each encoder marks its frames: only the second one starts them with an access unit delimiter.
@@ -56,4 +57,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

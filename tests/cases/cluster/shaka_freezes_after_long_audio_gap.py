@@ -1,4 +1,4 @@
-"""PB-21, EN-5: Shaka plays again when the only audio track rejoins.
+"""Shaka plays again when the only audio track rejoins.
 
 Usage: shaka_freezes_after_long_audio_gap.py [ABSENT_SECONDS] [shaka|hls.js|dash.js] [--control]
 Trigger: the audio is absent for 8 s, while the video continues. With `--control`, it is not absent.
@@ -10,10 +10,11 @@ both tracks to jump to, because it buffers only that much video.
 import asyncio
 import sys
 
-from audit_support import get_time, log_event
-from file_encoder import FileEncoder, encode_segments
-from gateway_support import IS_CONTROL, run_case
-from players_support import Browser, get_edge_url, wait_for_segment
+from support.browser import Browser, get_edge_url, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
+from support.file_encoder import FileEncoder, encode_segments
+from support.gateway import GatewayCluster
+from support.runner import run_case
 
 ARGUMENTS = dict(enumerate(argument for argument in sys.argv[1:] if not argument.startswith("--")))
 ABSENT_S, PLAYER = 0 if IS_CONTROL else int(ARGUMENTS.get(0, 8)), ARGUMENTS.get(1, "shaka")
@@ -43,4 +44,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

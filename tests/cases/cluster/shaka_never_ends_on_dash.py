@@ -1,4 +1,4 @@
-"""PB-21, IN-3: Shaka and dash.js play a DASH stream to its end, with and without steering.
+"""Shaka and dash.js play a DASH stream to its end, with and without steering.
 
 Trigger: the encoder stops, and `POST .../end` follows 1 s later. With `--control`, the players open the ended stream.
 Expected: each video element reaches `ended` within 30 s.
@@ -7,8 +7,8 @@ The bug: Shaka adds the start of its seek range to the static manifest's duratio
 
 import asyncio
 
-from audit_support import log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, send_to_origin, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -26,7 +26,7 @@ async def run_scenario(cluster, browser) -> None:
         players = await open_players()
     encoder.terminate()
     await asyncio.sleep(1)
-    response = await send_to_origin(cluster, "POST", "/v1/streams/final/end")
+    response = await cluster.send_to_origin("/v1/streams/final/end", "POST")
     assert response.is_success, response.describe()
     if IS_CONTROL:
         players = await open_players()
@@ -38,4 +38,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

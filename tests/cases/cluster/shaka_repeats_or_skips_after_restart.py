@@ -1,6 +1,6 @@
 """After a plain restart of the encoder, Shaka shows the first part twice, or skips the rest of the first segment.
 
-Promise: P2a and PB-21.
+Promise: P2a.
 Trigger: the documented ffmpeg command restarts 6 times.
 Expected: within one encoder run, frame numbers neither fall nor jump by over 1 s.
 --control: no restart.
@@ -9,8 +9,8 @@ Expected: within one encoder run, frame numbers neither fall nor jump by over 1 
 import asyncio
 import itertools
 
-from audit_support import get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
 
 FRAMES_PER_RUN = 100_000
 
@@ -40,4 +40,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -7,8 +7,9 @@ Expected: Shaka plays again, and skips in total at most the 2 segments whose par
 import asyncio
 import itertools
 
-from audit_support import LINK_SILENT, get_time, log_event
-from players_support import FRAME_RATE, IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import FRAME_RATE, get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, get_time, log_event
 
 MAX_SKIPPED_FRAME_COUNT = 130
 # A step of up to this many frames beyond real time is the jitter of the samples.
@@ -41,4 +42,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=1)
+    run_player_case(run_scenario, edge_count=1)

@@ -7,7 +7,9 @@ Expected: a ratio of at least 0.8. A void run exits with 3.
 
 from pathlib import Path
 
-from checker_support import SetupError, VoidRun, run_case, run_scenario
+from support.environment import SetupError, VoidRun
+from support.runner import run_case
+from support.scenario import create_directory, run_scenario
 
 MIN_RATIO = 0.8
 
@@ -27,4 +29,4 @@ def find_bug(directory):
         return f"the goodput is {goodput:.0f} Mbit/s, and the capacity {capacity:.0f} Mbit/s"
 
 
-run_case(find_bug, has_cluster=False)
+run_case(find_bug, create_directory())

@@ -1,4 +1,4 @@
-"""BR-2 (P2a, P2d), EN-8, PB-22: a refusal is a signal to retry, and a viewer sees no gap after it.
+"""A refusal is a signal to retry, and a viewer sees no gap after it.
 
 Trigger: two origins are paused for 6 s, so both providers answer playlists with 503 and `Retry-After: 1`.
 The gateway spools the media and publishes all of it afterwards. `--control` pauses nothing.
@@ -10,8 +10,8 @@ The bug: the first stops for good with a fatal error, and the page jumps to the 
 import asyncio
 import itertools
 
-from audit_support import get_time, log_event
-from players_support import FRAME_RATE, IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from support.browser import FRAME_RATE, get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.environment import IS_CONTROL, get_time, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -42,4 +42,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

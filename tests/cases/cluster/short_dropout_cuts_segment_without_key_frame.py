@@ -1,15 +1,18 @@
 """After 0.7 s of dropped frames, the gateway inserts a discontinuity before a segment without a key frame.
 
-Promise: docs/encoders.md ("A single frame that is longer is listed with the part target, and later parts declare the difference").
 Trigger: the documented ffmpeg command with `-vsync vfr`, whose source drops 0.7 s of video once, or 1.3 s with `long`.
 Expected: no discontinuity before a segment that does not decode alone.
 --control: the source drops 0.3 s.
 """
 
 import itertools
+import sys
 
-from encoder_support import start_dash_encoder, wait_for_exit
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import probe_frames, read_track, summarize_frames
+from support.runner import run_case
 
 
 async def run_scenario(cluster) -> None:
@@ -27,4 +30,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,7 +1,6 @@
 """A fragment of at most 50 ms that the next request overtakes gets 200 and is dropped, and further segments with it.
 
 Usage: short_fragment_overtaken.py [ffmpeg] [--control]
-Promise: EN-7 (reordered segments are published once, in order), and `gateway.reorder_timeout_ms` = 300.
 Trigger: an encoder sends one fragment per frame at 30 frames a second, which is ffmpeg's default with `-streaming 1`. The
 last fragment of a segment is delayed by 100 ms, so the next segment's first fragment arrives before it.
   With `ffmpeg`, real ffmpeg sends such fragments, and the gateway is paused 5 times for 2.5 s. No byte is lost on the way.
@@ -12,7 +11,11 @@ Expected: the next segment waits for it, and every fragment is published.
 import asyncio
 import sys
 
-from gateway_support import *
+from support.environment import IS_CONTROL, get_time, log_event
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags, read_track, summarize_frames
+from support.runner import run_case
+from support.scripted_encoder import SEGMENT_DURATION_S, ScriptedEncoder
 
 FRAGMENT_COUNT = 6 if IS_CONTROL else 60
 DELAYED_SEGMENTS = (3, 5)
@@ -52,4 +55,4 @@ async def run_ffmpeg(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_ffmpeg if "ffmpeg" in sys.argv else run_scripted_encoder)
+    run_case(run_ffmpeg if "ffmpeg" in sys.argv else run_scripted_encoder, GatewayCluster())

@@ -1,7 +1,6 @@
 """ffmpeg restarts with one video rendition fewer, and its audio is published in a video track.
 
-Promise: docs/gateway.md, media "is published once, in order, with its own initialization section. Media that cannot be
-published gets an error instead"; docs/encoders.md, 409 `incompatible` for a track with another codec; P2b.
+Promise: P2b.
 Trigger: the documented command runs with two video renditions and audio (stream0, stream1, stream2). It stops, and
 restarts at once with one rendition, so that stream1 is now the audio. No fault.
 Expected: the video track stream1 contains only H.264 samples.
@@ -10,8 +9,12 @@ Expected: the video track stream1 contains only H.264 samples.
 
 import asyncio
 
-from encoder_support import find_box, iterate_boxes, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, log_event, read_track, run_case
+from support.boxes import find_box, iterate_boxes
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import read_track
+from support.runner import run_case
 
 TWO_RENDITIONS = "-map 0:v -map 0:v -map 0:a"
 OPTIONS = "-format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative"
@@ -47,4 +50,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

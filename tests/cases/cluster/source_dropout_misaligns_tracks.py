@@ -1,18 +1,19 @@
 """After a dropout of the encoder's source, audio and video have different dates for one media time.
 
 Usage: source_dropout_misaligns_tracks.py [both|video|audio] [DROPOUT_SECONDS, default 9] [--control]
-Promise: P2b, RFC 8216 6.2.4, and docs/encoders.md (audio is cut at the video's boundaries; dates follow the timestamps).
+Promise: P2b.
 Trigger: the documented ffmpeg command, whose input lacks DROPOUT_SECONDS of frames, as after a loss of signal.
 Expected: all tracks map dates to decode times alike within 1 s, and the MPD's periods cover all published video.
 --control: no dropout.
 """
 
-import os
 import sys
 import time
 from xml.etree import ElementTree
 
-from irregular_encoders import FIXED_GOP, MPD_NAMESPACE, fetch_body, run_cluster
+from support.ffmpeg import FIXED_GOP
+from support.real_media import MPD_NAMESPACE, MediaCluster, fetch_body
+from support.runner import run_case
 
 ARGUMENTS = [argument for argument in sys.argv[1:] if not argument.startswith("--")]
 KIND = ARGUMENTS[0] if ARGUMENTS else "both"
@@ -57,12 +58,4 @@ def list_violations(cluster) -> list[str]:
     return violations
 
 
-if __name__ == "__main__":
-    try:
-        with run_cluster(os.path.abspath(os.environ.get("LIVETIER", "target/release/livetier"))) as cluster:
-            violations = list_violations(cluster)
-    except Exception:
-        sys.excepthook(*sys.exc_info())
-        sys.exit(2)
-    print(*violations, f"violations: {len(violations)}", sep="\n")
-    sys.exit(1 if violations else 0)
+run_case(list_violations, MediaCluster())

@@ -10,8 +10,12 @@ import asyncio
 import base64
 import struct
 
-from cmaf_support import fetch_playlist
-from gateway_support import IS_CONTROL, TIMESCALE, GatewayCluster, ScriptedEncoder, build_box, run_case
+from support.boxes import build_box
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import fetch_playlist
+from support.runner import run_case
+from support.scripted_encoder import TIMESCALE, ScriptedEncoder
 
 SPLICE_INSERT = base64.b64decode("/DAgAAAAAAAAAP/wDwUAAAABf//+AA27oAABAAAAANwB3tE=")
 RUN_NAMES = ("a", "b")
@@ -74,4 +78,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

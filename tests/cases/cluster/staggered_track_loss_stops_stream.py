@@ -1,6 +1,5 @@
 """If the tracks fall silent one after another and then return, the gateway never publishes the stream again.
 
-Promise: EN-4 and EN-5 (after a loss all tracks continue, and a silent track rejoins), EN-12.
 Trigger: the audio's requests are lost from 8 s on, and the video's from 16 s on. At 26 s both return, the audio 50 ms earlier.
 The encoder is then restarted, and so is the gateway.
 Expected: the confirmed segments after the loss are published. At most 2 may be missing in each encoder run.
@@ -9,7 +8,11 @@ Expected: the confirmed segments after the loss are published. At most 2 may be 
 
 import asyncio
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 FIRST_LOST_SEGMENTS = {"audio": 8 if IS_CONTROL else 4, "video": 8}
 RETURN_SEGMENT = 13
@@ -45,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

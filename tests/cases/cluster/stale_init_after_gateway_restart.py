@@ -1,7 +1,6 @@
 """The gateway joins an encoder's media to the initialization section of an earlier encoder run.
 
 Usage: stale_init_after_gateway_restart.py [hang | full-disk] [--control]
-Promise: EN-13 and docs/encoders.md ("missing_init, 412: the encoder started while the gateway was down"), EN-9, EN-12.
 Trigger: ffmpeg is restarted with another resolution, the gateway does not store the new section, and the gateway restarts.
   hang       The gateway is unresponsive (SIGSTOP) when ffmpeg starts, and is then killed and restarted.
   full-disk  The gateway's disk is full when ffmpeg starts. Space is freed, and the gateway later restarts by SIGTERM. Needs root.
@@ -12,7 +11,10 @@ Expected: the gateway refuses the new media or publishes it decodably. No segmen
 import asyncio
 import sys
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import probe_frames, read_track
+from support.runner import run_case
 
 HAS_FULL_DISK = "full-disk" in sys.argv
 
@@ -56,4 +58,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, small_disks_mib={"gateway-1": 16} if HAS_FULL_DISK else None)
+    run_case(run_scenario, GatewayCluster(small_disks_mib={"gateway-1": 16} if HAS_FULL_DISK else None))

@@ -1,7 +1,5 @@
 """A network stall at the start of a restarted run discards confirmed segments that the previous run also had.
 
-Promise: docs/encoders.md, "a request gets 200 only if each of its fragments is stored for publication, or repeats one that
-is"; a restart on the same content is published again (G24); a request that overtakes an earlier one waits for it.
 Trigger: an encoder sends 8 s and stops. 6 s later it restarts on the same content, as with a slate or a test tone. Its
 link stalls for the first 2.5 s, and the last fragment of its first request arrives another 0.6 s later.
 Expected: a discontinuity, and then all 6 segments of the second run.
@@ -10,17 +8,11 @@ Expected: a discontinuity, and then all 6 segments of the second run.
 
 import asyncio
 
-from audit_support import get_time
-from gateway_support import (
-    IS_CONTROL,
-    GatewayCluster,
-    ScriptedEncoder,
-    format_segments,
-    list_lost_segments,
-    log_event,
-    read_track,
-    run_case,
-)
+from support.environment import IS_CONTROL, get_time, log_event
+from support.gateway import GatewayCluster
+from support.published import format_segments, list_lost_segments, read_track
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 STALL_S = 2.5
 FIRST_COUNT, SECOND_COUNT = 4, 6
@@ -61,4 +53,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,13 +1,17 @@
 """A new stream loses confirmed audio if its encoder resumes while the gateway creates the stream.
 
-Promise: docs/gateway.md ("Media that cannot be published gets an error instead").
 Trigger: 2.5 s video and 2 s audio segments. The uploads stall for over 5 s after the first segment, and audio resumes
 0.5 s before video. The origins are 80 ms (round trip) from the gateway. Each stream has another phase.
 Expected: every sample that got 200 is published.
 --control: the uploads resume 2 s later, when the stream exists.
 """
 
-from replay_support import *
+import asyncio
+
+from support.environment import IS_CONTROL, get_time
+from support.gateway import GatewayCluster
+from support.replay import Replay, record_media
+from support.runner import run_case
 
 
 class StalledReplay(Replay):
@@ -32,4 +36,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

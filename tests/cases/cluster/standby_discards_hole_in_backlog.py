@@ -1,6 +1,5 @@
 """The standby discards spooled media for a hole inside the active gateway's backlog.
 
-Promise: EN-8 (parts spooled without a quorum are all published afterwards), EN-11.
 Trigger: two encoders feed two gateways. The origins lose their quorum for 24 s. The active encoder's requests are lost for 12 s of it.
 Expected: each segment that the standby confirmed is published from one of the encoders, apart from 2 at the takeover.
 --control: no request is lost.
@@ -8,8 +7,12 @@ Expected: each segment that the standby confirmed is published from one of the e
 
 import asyncio
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT = 22
 
@@ -47,4 +50,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -1,6 +1,5 @@
 """After an outage of the origins, the standby discards spooled media that the active gateway never published.
 
-Promise: EN-8 (parts spooled without a quorum are all published afterwards), EN-11 (a takeover pauses for 1 to 2.2 s), EN-12.
 Trigger: two encoders feed two gateways. The origins lose their quorum for 24 s, and the active encoder stops 4 s into the outage.
 Expected: each segment that the standby confirmed is published from one of the encoders, apart from 2 at the takeover.
 --control: the active encoder keeps running.
@@ -8,8 +7,12 @@ Expected: each segment that the standby confirmed is published from one of the e
 
 import asyncio
 
-from audit_support import LINK_SILENT
-from gateway_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT = 22
 
@@ -41,4 +44,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

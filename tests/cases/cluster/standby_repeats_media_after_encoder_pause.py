@@ -1,6 +1,5 @@
 """A standby publishes the last 6 s again, if the encoder once paused for 6 s without a jump in its timestamps.
 
-Promise: docs/gateway.md (published once; the standby continues at its first segment after the end of the published media).
 Trigger: one encoder feeds two gateways. It pauses for 6 s, and continues in real time with contiguous timestamps. The standby gateway
 restarts later. Then the encoder exits (default), or the active gateway is killed (`kill`).
 Expected: no segment is published twice.
@@ -10,8 +9,11 @@ Expected: no segment is published twice.
 import asyncio
 import sys
 
-from gateway_support import *
-from spoolleads_support import *
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster, restart_gateway
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -36,4 +38,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -1,6 +1,6 @@
 """With one ffmpeg that feeds two healthy gateways, the standby publishes a fragment that is already published. No fault.
 
-Promise: EN-7, EN-11, P2a.
+Promise: P2a.
 Trigger: ffmpeg's `tee` muxer, as in docs/encoders.md. Input stops after a short first fragment of a segment: at exactly 12 s,
 AAC's last frame opens a new segment. It depends on the phase of the standby's polls, so six streams run.
 Expected: each audio frame is published once.
@@ -10,10 +10,11 @@ Expected: each audio frame is published once.
 import asyncio
 import subprocess
 
-from audit_support import HOST
-from encoder_support import H264_OPTIONS, count_published_samples, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
-from run_names import create_run_path
+from support.environment import HOST, IS_CONTROL, create_run_path
+from support.ffmpeg import H264_OPTIONS, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 EXPECTED_SAMPLE_COUNT = 564
 MUXER_OPTIONS = (
@@ -49,4 +50,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -1,6 +1,5 @@
 """Starting a standby encoder makes a healthy gateway lose the confirmed segments of its trailing track.
 
-Promise: EN-5, EN-8, EN-11; docs/gateway.md (a trailing track delays the others).
 Trigger: the active encoder's audio trails its video by 5 s. A second encoder starts on the other gateway. No node or link fails.
 Expected: each segment that the first gateway confirmed is published from one of the encoders.
 --control: the second encoder does not start.
@@ -8,7 +7,11 @@ Expected: each segment that the first gateway confirmed is published from one of
 
 import asyncio
 
-from gateway_support import *
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
@@ -36,4 +39,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -1,6 +1,6 @@
 """The steered player page survives the loss of its own edge, but after a later fatal error it retries only that edge.
 
-Promise: D5, PB-21, PB-22.
+Promise: D5.
 Trigger: the page is loaded from edge-1 with steering, and edge-1 dies. Playback continues from edge-2. The stream is then
 deleted and created again, which makes the page restart playback.
 Expected: the page plays the new stream from edge-2 within 60 s.
@@ -9,16 +9,9 @@ Expected: the page plays the new stream from edge-2 within 60 s.
 
 import asyncio
 
-from audit_support import Cluster, log_event
-from players_support import (
-    IS_CONTROL,
-    Browser,
-    get_edge_url,
-    run_player_audit,
-    send_to_origin,
-    start_encoder,
-    wait_for_segment,
-)
+from support.browser import Browser, get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import Cluster
+from support.environment import IS_CONTROL, log_event
 
 SECOND_RUN_FRAME_NUMBER = 100_000
 
@@ -34,7 +27,7 @@ async def run_scenario(cluster: Cluster, browser: Browser) -> None:
     await player.require_playback()
     encoder.kill()
     await asyncio.sleep(2)
-    await send_to_origin(cluster, "DELETE", "/v1/streams/final", scope="admin")
+    await cluster.send_to_origin("/v1/streams/final", "DELETE", scope="admin")
     start_encoder(cluster, first_frame_number=SECOND_RUN_FRAME_NUMBER, heights=(90,))
     if await player.wait_until_playing(60, SECOND_RUN_FRAME_NUMBER):
         log_event(await player.describe())
@@ -45,4 +38,4 @@ async def run_scenario(cluster: Cluster, browser: Browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario)
+    run_player_case(run_scenario)

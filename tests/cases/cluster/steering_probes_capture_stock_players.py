@@ -1,4 +1,4 @@
-"""PB-21, ED-6, ED-8, OP-9: stock players follow steering.
+"""Stock players follow steering.
 
 Trigger: viewers cannot reach edge-3, which is otherwise healthy, as behind a wrong firewall rule. 24
 simulated viewers give the region enough steering requests for probes. Three hls.js players use only
@@ -15,8 +15,9 @@ import re
 import subprocess
 import sys
 
-from audit_support import BASE_PORT, BINARY, HOST, get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import run_command
+from support.environment import BASE_PORT, BINARY, HOST, IS_CONTROL, get_time, log_event
 
 CLOSED_PORT = BASE_PORT + 192
 
@@ -24,7 +25,7 @@ CLOSED_PORT = BASE_PORT + 192
 async def run_scenario(cluster, browser) -> None:
     if not IS_CONTROL:
         for edge in cluster.edges:
-            path = cluster.directory / f"{edge}.toml"
+            path = cluster.get_config_path(edge)
             text = path.read_text()
             for offset in (0, 1):
                 binding = f'bind = "{HOST}:{cluster.ports["edge-3"] + offset}"'
@@ -68,4 +69,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=3)
+    run_player_case(run_scenario, edge_count=3)

@@ -1,4 +1,4 @@
-"""PB-21, ED-6, ED-8, ED-9, OP-11: stock players follow steering, and leave an edge that drains.
+"""Stock players follow steering, and leave an edge that drains.
 
 Trigger: with two edges per provider, the edge that a viewer polls for steering is killed. The viewer
 plays from another edge and notices nothing. 5 s later its own edge is drained and gets SIGTERM.
@@ -11,8 +11,9 @@ import asyncio
 import collections
 import re
 
-from audit_support import get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import run_command
+from support.environment import IS_CONTROL, get_time, log_event
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -48,4 +49,4 @@ async def run_scenario(cluster, browser) -> None:
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=4)
+    run_player_case(run_scenario, edge_count=4)

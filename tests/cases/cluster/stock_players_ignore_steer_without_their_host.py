@@ -1,4 +1,4 @@
-"""PB-21, ED-6: stock players follow `livetier steer` after the edge that they poll has failed.
+"""Stock players follow `livetier steer` after the edge that they poll has failed.
 
 Trigger: the players use edge-1 of provider a and poll edge-2, which is killed. Provider a's weight then becomes 0.
 `--control` leaves edge-2 running.
@@ -10,8 +10,9 @@ import asyncio
 import collections
 import re
 
-from audit_support import get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
+from support.browser import get_edge_url, run_player_case, start_encoder, wait_for_segment
+from support.cluster import run_command
+from support.environment import IS_CONTROL, get_time, log_event
 
 DOCUMENTS = {"hls.js": "master.m3u8", "shaka": "master.m3u8", "dash.js": "manifest.mpd"}
 
@@ -37,11 +38,13 @@ async def run_scenario(cluster, browser) -> None:
         polls = collections.Counter(
             (re.search(r"edge-\d", url)[0], status) for _, url, status in requests if "steering.json" in url
         )
-        last_url = [url for _, url, _ in requests if ".m4s" in url][-1]
+        media_urls = [url for _, url, _ in requests if ".m4s" in url]
         log_event(f"{await player.describe(start)}; steering polls: {dict(polls)}")
-        if "edge-1" in last_url:
+        if not media_urls:
+            cluster.add_violation("freeze", f"{player.kind} has requested no media since the kill: {requests[:12]}")
+        elif "edge-1" in media_urls[-1]:
             cluster.add_violation("steering", f"{player.kind} still uses provider a, 15 s after its weight became 0")
 
 
 if __name__ == "__main__":
-    run_player_audit(run_scenario, edge_count=4)
+    run_player_case(run_scenario, edge_count=4)

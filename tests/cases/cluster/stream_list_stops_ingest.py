@@ -1,4 +1,4 @@
-"""OR-3, IN-15, P3b: a read of the ingest API, within the documented limits, must not depose the leader or delay commits.
+"""A read of the ingest API, within the documented limits, must not depose the leader or delay commits.
 
 Trigger: --stream-count streams of --track-count tracks exist, and one client repeats GET /v1/streams at the leader.
 Expected: no election, and no acknowledgement slower than 1 s. --control reads one stream instead of the list.
@@ -8,8 +8,11 @@ import argparse
 import asyncio
 import json
 
-from audit_support import Cluster, Publisher, get_time, log_event, run_audit
-from origin_support import require_success, retry_ingest, send_ingest
+from support.cluster import Cluster
+from support.environment import get_time, log_event
+from support.ingest import require_ingest
+from support.publisher import Publisher
+from support.runner import run_case
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--control", action="store_true")
@@ -20,26 +23,25 @@ REQUEST_COUNT = 10
 
 
 async def count_elections(cluster: Cluster) -> float:
-    return (await cluster.get_metrics("origin-1"))["origin_leader_changes_total"]
+    return (await cluster.fetch_metrics("origin-1"))["origin_leader_changes_total"]
 
 
 async def run_scenario(cluster: Cluster) -> None:
-    await cluster.start(excluded_names=cluster.shields + cluster.edges)
     tracks = [
         {"name": f"v{index}", "kind": "video", "bandwidth": 400_000, "codecs": "avc1.64001e"}
         for index in range(ARGUMENTS.track_count)
     ]
     definition = json.dumps({"target_duration_s": 2, "part_target_s": 0.334, "tracks": tracks}).encode()
     for index in range(ARGUMENTS.stream_count):
-        require_success(await retry_ingest(cluster, "PUT", f"/v1/streams/stream{index}", definition), "stream creation")
+        await require_ingest(cluster, f"stream{index}", body=definition)
     publisher = Publisher(cluster)
     await publisher.create_stream()
     publisher.start()
     await asyncio.sleep(2)
     previous_count, started_at = await count_elections(cluster), get_time()
     for _ in range(REQUEST_COUNT):
-        response = await send_ingest(
-            cluster, await cluster.find_leader(), "GET", "/v1/streams" + "/stream0" * ARGUMENTS.control
+        response = await cluster.send_to_origin(
+            "/v1/streams" + "/stream0" * ARGUMENTS.control, origin=await cluster.find_leader(), timeout_s=20
         )
         await asyncio.sleep(2)
     election_count, delay_s = (
@@ -53,4 +55,4 @@ async def run_scenario(cluster: Cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, start_cluster=False, shield_count=1, edge_count=1)
+    run_case(run_scenario, Cluster(shield_count=1, edge_count=1, stopped_names=["shield-1", "edge-1"]))

@@ -1,6 +1,5 @@
 """A takeover loses the rest of the interrupted segment, which the standby has confirmed.
 
-Promise: docs/gateway.md: confirmed media is published once.
 Trigger: one encoder feeds two gateways, and the active one is killed inside a segment. With `outage`, it is killed during an outage that
 began inside a segment. With `independent`, each gateway has its own encoder.
 Expected: each fragment is published once. With `independent`, the rest of the interrupted segment may be only in the
@@ -11,8 +10,12 @@ standby's recording, because it needs that encoder's key frame.
 import asyncio
 import sys
 
-from gateway_support import *
-from recordings import fetch_cluster_recordings, list_recorded_tags
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import read_tags
+from support.recordings import fetch_cluster_recordings, list_recorded_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 SEGMENT_COUNT = 10
 
@@ -47,4 +50,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

@@ -1,6 +1,5 @@
 """A takeover turns the confirmed segments of a trailing track into gaps.
 
-Promise: EN-8 (spooled parts are published), EN-11.
 Trigger: two encoders feed two gateways. The active encoder's audio trails its video by 5 s. Its gateway is cut off from the origins,
 and the standby takes over after the video's last segment.
 Expected: each segment that the first gateway confirmed is recorded. Its video is also published from one of the
@@ -10,13 +9,16 @@ encoders, apart from 1 segment at the takeover. The stream has passed up to 4 se
 
 import asyncio
 
-from gateway_support import *
-from recordings import fetch_cluster_recordings, list_recorded_tags
-from spoolleads_support import *
+from support.cluster import LINK_SILENT
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.recordings import fetch_cluster_recordings, list_recorded_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster) -> None:
-    link_is_open = await insert_gateway_proxy(cluster)
     active, standby = ScriptedEncoder(cluster, "a"), ScriptedEncoder(cluster, "b", gateway="gateway-2")
 
     async def send_track(track: str) -> None:
@@ -28,9 +30,9 @@ async def run_scenario(cluster) -> None:
     await standby.send_inits()
     uploads = asyncio.gather(*map(send_track, active.tracks), standby.send_segments(range(3, 14)))
     await asyncio.sleep(12.5)
-    link_is_open.clear()
+    cluster.set_links(["gateway-1"], cluster.origins, LINK_SILENT)
     await asyncio.sleep(8)
-    link_is_open.set()
+    cluster.set_links(["gateway-1"], cluster.origins)
     await uploads
     await cluster.wait_until_drained()
     for track in active.tracks:
@@ -46,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2, has_gateway_proxies=True))

@@ -1,6 +1,5 @@
 """With one encoder on two gateways, the standby does not complete the interrupted segment after ordinary faults.
 
-Promise: docs/gateway.md ("it completes the interrupted segment from its own copy, so the takeover loses nothing").
 Trigger, by the first argument. Each stream has another phase.
   restart     the active gateway is killed and started at once; the documented ffmpeg options
   request     one video request to the active gateway is cut; the documented ffmpeg options
@@ -9,7 +8,14 @@ Expected: every sample that got 200 from either gateway is published.
 --control: all connections to the active gateway close, with the documented ffmpeg options.
 """
 
-from replay_support import *
+import asyncio
+import json
+import sys
+
+from support.environment import IS_CONTROL, get_time, log_event
+from support.gateway import GatewayCluster
+from support.replay import FORMATS, Replay, record_media
+from support.runner import run_case
 
 MODE = "control" if IS_CONTROL else [*sys.argv, "restart"][1]
 FAULT_TIME_S = 12
@@ -49,4 +55,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

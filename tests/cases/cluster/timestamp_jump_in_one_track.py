@@ -1,12 +1,15 @@
 """A forward jump of one track's timestamps discards the media of all other tracks for the length of the jump.
 
-Promise: EN-5 and EN-6 (the other tracks continue when one track breaks or gets new timestamps), EN-12.
 Trigger: the audio's decode times jump ahead by 10 minutes. The video is unaffected.
 Expected: the video's confirmed segments are published. At most 2 may be lost.
 --control: no jump.
 """
 
-from gateway_support import *
+from support.environment import IS_CONTROL, log_event
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 JUMP_S = 0 if IS_CONTROL else 600
 
@@ -25,4 +28,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

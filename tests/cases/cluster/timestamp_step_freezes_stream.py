@@ -1,7 +1,5 @@
 """After timestamps step back, every request gets 200, nothing is published, and no failure is reported.
 
-Promise: docs/gateway.md (confirmed media is published), and docs/sources.md ("The encoder restarts: the new run follows
-after one discontinuity").
 Trigger, by the first argument:
   jump     the timestamps of a named run jump back by 900 s between two requests, to a range that it never used
   wiped    the same, and the gateway later restarts with an empty disk
@@ -14,8 +12,10 @@ Expected: the last 10 s of the healthy encoder are published, or its requests ar
 import asyncio
 import sys
 
-from gateway_support import IS_CONTROL, run_case
-from ingest_history_support import Run, Stream
+from support.environment import IS_CONTROL
+from support.gateway import GatewayCluster
+from support.ingest_history import Run, Stream
+from support.runner import run_case
 
 
 async def run_scenario(cluster) -> None:
@@ -47,4 +47,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

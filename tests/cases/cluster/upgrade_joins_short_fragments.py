@@ -1,48 +1,35 @@
 """After the documented upgrade, segments of 2 s are listed with 0.2 s, each after a discontinuity.
 
-Promise: P2b; CHANGELOG.md: "Gateways spool meanwhile"; docs/gateway.md: parts that wait "are published afterwards".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: ffmpeg sends one fragment per frame to a stream that 0.1.0 created, and 10 s pass between steps 3 and 4 of
 the upgrade. `--control` takes the same steps, but starts with the new release.
 Expected: each video segment's EXTINF is the duration of its frames, and only the gateway's restart is a discontinuity.
 """
 
-from operator_procedure_support import *
+import re
+import time
 
-
-def start_dash_encoder(deployment: Deployment, key_frame_interval: int, fragment_options: str) -> None:
-    url = f"http://127.0.0.1:{deployment.nodes['gateway-1'].base_port + 1}/v1/cmaf/final/manifest.mpd"
-    options = (
-        "-v error -nostdin -re -f lavfi -i testsrc2=s=64x36:r=30[out0];sine=r=48000[out1] -map 0:v -c:v libx264 "
-        f"-threads 1 -preset ultrafast -tune zerolatency -g {key_frame_interval} -sc_threshold 0 -map 0:a -c:a aac "
-        f"-f dash -streaming 1 -ldash 1 -seg_duration 2 {fragment_options} -use_timeline 0 "
-        "-format_options movflags=+cmaf -method PUT -ignore_io_errors 1 -http_opts"
-    )
-    headers = f"headers='Authorization: Bearer {deployment.read_token('ingest')}'"
-    deployment.start_process("ffmpeg", ["ffmpeg", *options.split(), headers, url])
-
-
-def read_playlist(deployment: Deployment, track: str) -> tuple[str, str]:
-    """Returns the track's directory and its rewind playlist."""
-    directory = f"/live/final/{get_stream(deployment, 'final')['epoch']}/{track}/"
-    response = fetch_from_edge(deployment, directory + "dvr.m3u8")
-    require_condition(response.status == 200, f"dvr.m3u8 of {track} got {response.status}")
-    return directory, response.body.decode()
-
-
-def finish_upgrade(deployment: Deployment) -> None:
-    start_nodes(deployment, ORIGINS)
-    restart_nodes(deployment, ["shield-1"])
-    restart_nodes(deployment, ["edge-1"])
-    deployment.require_ready()
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL, require_condition, wait_until_blocking
+from support.procedures import (
+    fetch_from_edge,
+    finish_upgrade,
+    read_playlist,
+    restart_nodes,
+    start_small_encoder,
+    stop_nodes,
+)
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
     if not IS_CONTROL:
         use_previous_release(deployment)
     deployment.start_cluster()
-    start_dash_encoder(deployment, 60, "-frag_type every_frame")
-    require_condition(wait_until(lambda: (deployment.get_live_position("final") or (0,))[0] >= 2, 30), "no stream")
+    start_small_encoder(deployment, 60, "-frag_type every_frame")
+    require_condition(
+        wait_until_blocking(lambda: (deployment.get_live_position("final") or (0,))[0] >= 2, 30), "no stream"
+    )
     deployment.binaries = {}
     deployment.apply_changes()
     stop_nodes(deployment, ORIGINS)
@@ -62,4 +49,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return violations + [f"{discontinuity_count} discontinuities for one restart"] * (discontinuity_count > 1)
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

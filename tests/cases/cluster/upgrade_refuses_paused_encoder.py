@@ -1,14 +1,18 @@
 """After the documented upgrade, a running encoder that had paused earlier gets 412 until it is restarted.
 
-Promise: CHANGELOG.md: "Gateways spool meanwhile", and one gateway loses only "the segment in flight";
-docs/encoders.md: 412 for a running encoder "needs a gateway that was down for longer than the run had lasted".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: under 0.1.0, the encoder sends its sections, waits 40 s for its source, and then sends media from time 0. The
 upgrade follows 8 s later. `--control` takes the same steps, but starts with the new release. `--no-wait` omits the wait.
 Expected: the encoder gets 200 after the upgrade, and the stream continues.
 """
 
-from operator_procedure_support import *
+import sys
+import time
+
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL, require_condition, wait_until_blocking
+from support.procedures import TaggedEncoder, check_encoders, restart_nodes, start_nodes, stop_nodes
+from support.runner import run_case
 
 
 class DelayedEncoder(TaggedEncoder):
@@ -22,7 +26,9 @@ def find_violations(deployment: Deployment) -> list[str]:
         use_previous_release(deployment)
     deployment.start_cluster()
     encoder = DelayedEncoder(deployment)
-    require_condition(wait_until(lambda: encoder.statuses.get(("video", 3)) == 200, 70), "the encoder got no 200")
+    require_condition(
+        wait_until_blocking(lambda: encoder.statuses.get(("video", 3)) == 200, 70), "the encoder got no 200"
+    )
     deployment.binaries = {}
     deployment.apply_changes(delay_s=0)
     stop_nodes(deployment, ORIGINS)
@@ -37,4 +43,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return [f"{refusal_count} requests got 412"] * bool(refusal_count) + check_encoders(deployment, [encoder])
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,42 +1,25 @@
 """After the documented upgrade, a gap is longer than the time that it covers, and the video's dates go back.
 
-Promise: P2b; CHANGELOG.md: "Gaps last as long as their segments"; docs/encoders.md: "Video sets the boundaries".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: ffmpeg sends video segments of 10 s and audio segments of 2 s. Step 3 of the upgrade restarts the gateway
 in the middle of a video segment. `--control` takes the same steps, but starts with the new release.
 Expected: within a period, each video segment starts when the previous one ends, at the date of that audio segment.
 """
 
+import itertools
+import time
 from datetime import datetime
 
-from operator_procedure_support import *
-
-
-def start_dash_encoder(deployment: Deployment, key_frame_interval: int, fragment_options: str) -> None:
-    url = f"http://127.0.0.1:{deployment.nodes['gateway-1'].base_port + 1}/v1/cmaf/final/manifest.mpd"
-    options = (
-        "-v error -nostdin -re -f lavfi -i testsrc2=s=64x36:r=30[out0];sine=r=48000[out1] -map 0:v -c:v libx264 "
-        f"-threads 1 -preset ultrafast -tune zerolatency -g {key_frame_interval} -sc_threshold 0 -map 0:a -c:a aac "
-        f"-f dash -streaming 1 -ldash 1 -seg_duration 2 {fragment_options} -use_timeline 0 "
-        "-format_options movflags=+cmaf -method PUT -ignore_io_errors 1 -http_opts"
-    )
-    headers = f"headers='Authorization: Bearer {deployment.read_token('ingest')}'"
-    deployment.start_process("ffmpeg", ["ffmpeg", *options.split(), headers, url])
-
-
-def read_playlist(deployment: Deployment, track: str) -> tuple[str, str]:
-    """Returns the track's directory and its rewind playlist."""
-    directory = f"/live/final/{get_stream(deployment, 'final')['epoch']}/{track}/"
-    response = fetch_from_edge(deployment, directory + "dvr.m3u8")
-    require_condition(response.status == 200, f"dvr.m3u8 of {track} got {response.status}")
-    return directory, response.body.decode()
-
-
-def finish_upgrade(deployment: Deployment) -> None:
-    start_nodes(deployment, ORIGINS)
-    restart_nodes(deployment, ["shield-1"])
-    restart_nodes(deployment, ["edge-1"])
-    deployment.require_ready()
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL, log_event, require_condition, wait_until_blocking
+from support.procedures import (
+    finish_upgrade,
+    read_playlist,
+    restart_nodes,
+    start_small_encoder,
+    stop_nodes,
+)
+from support.runner import run_case
 
 
 def list_segments(playlist: str) -> list[tuple[str, float, float, bool]]:
@@ -59,11 +42,11 @@ def find_violations(deployment: Deployment) -> list[str]:
     if not IS_CONTROL:
         use_previous_release(deployment)
     deployment.start_cluster()
-    start_dash_encoder(deployment, 300, "-frag_type duration -frag_duration 0.333")
-    require_condition(wait_until(lambda: deployment.get_live_position("final"), 30), "no stream")
+    start_small_encoder(deployment, 300, "-frag_type duration -frag_duration 0.333")
+    require_condition(wait_until_blocking(lambda: deployment.get_live_position("final"), 30), "no stream")
     deployment.binaries = {}
     deployment.apply_changes(delay_s=0)
-    require_condition(wait_until(lambda: deployment.get_live_position("final") >= (1, 9), 30), "no progress")
+    require_condition(wait_until_blocking(lambda: deployment.get_live_position("final") >= (1, 9), 30), "no progress")
     stop_nodes(deployment, ORIGINS)
     restart_nodes(deployment, ["gateway-1"])
     time.sleep(12)
@@ -84,4 +67,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     ]
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,20 +1,19 @@
 """Every node is upgraded while the gateway's spool has two encoder runs, of which the second still sends.
 
-Promise: docs/gateway.md: an old spool is converted, and its runs continue after the stream's last part.
 Trigger: the origins pause inside a segment of the first run. That run ends, and one with another resolution starts.
 All nodes are then killed and started from the new release. LIVETIER_PREVIOUS names a binary of 0.1.0 or 0.2.0.
 Expected: each segment that got 200 is published once, in order, with its own section, and with one discontinuity.
 """
 
 import asyncio
-import os
 
-import audit_support
-from gateway_support import ScriptedEncoder, build_init, list_lost_segments, read_tags, read_track, run_case
+from support.deployment import use_previous_release
+from support.gateway import GatewayCluster
+from support.published import list_lost_segments, read_tags, read_track
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder, build_init
 
 ORIGINS = ["origin-1", "origin-2", "origin-3"]
-CURRENT_BINARY = audit_support.BINARY
-audit_support.BINARY = os.environ["LIVETIER_PREVIOUS"]
 
 
 async def run_scenario(cluster) -> None:
@@ -30,7 +29,7 @@ async def run_scenario(cluster) -> None:
     await second.send_segments(range(3))
     for name in list(cluster.processes):
         cluster.kill_node(name)
-    audit_support.BINARY = CURRENT_BINARY
+    cluster.binaries = {}
     for name in cluster.names:
         cluster.start_node(name)
     await cluster.wait_until_ready(cluster.gateways)
@@ -49,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, use_previous_release(GatewayCluster()))

@@ -1,13 +1,19 @@
 """The upgrade steps of CHANGELOG.md lose the spooled media of a stream that has two gateways.
 
-Promise: CHANGELOG.md: "Gateways spool meanwhile. Stored streams, spools, configuration and tokens are kept."
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: the documented steps, with the origins stopped for 20 s. `--control` starts with the new release.
 `--gateways-last` leaves the gateways at 0.1.0 until the outage has ended, which loses the spool.
 Expected: of the time that both gateways confirmed, at most 4 s (two takeovers) are missing.
 """
 
-from operator_procedure_support import *
+import sys
+import time
+
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL, get_time, log_event
+from support.procedures import TaggedEncoder, read_segments, restart_nodes, start_nodes, stop_nodes
+from support.runner import run_case
+from support.scripted_encoder import TAG_PATTERN
 
 GATEWAYS = ["gateway-1", "gateway-2"]
 STREAMS = [f"s{index}" for index in range(10)]
@@ -16,7 +22,7 @@ STREAMS = [f"s{index}" for index in range(10)]
 def find_violations(deployment: Deployment) -> list[str]:
     def restart_gateways() -> None:
         for name in GATEWAYS:
-            deployment.restart_node(deployment.nodes[name])
+            deployment.restart_node(name)
 
     deployment.nodes["gateway-2"] = deployment.allocate_node("gateway-2")
     if not IS_CONTROL:
@@ -47,7 +53,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     time.sleep(8)
     violations = []
     for stream in STREAMS:
-        segments = [TAG_PATTERN.findall(body) for _, _, body in read_track(deployment, stream, "video")]
+        segments = [TAG_PATTERN.findall(body) for _, _, body in read_segments(deployment, stream, "video")]
         log_event(f"{stream}: {' '.join((tags[0][0] + tags[0][2]).decode() if tags else 'gap' for tags in segments)}")
         published_times = [
             start_times[stream, run.decode()] + 2 * int(number) + int(index) / 3
@@ -67,4 +73,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return violations
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,13 +1,18 @@
 """An upgraded gateway continues a period of 0.1.0, in which the origins still pad a track that it has in its spool.
 
-Promise: docs/gateway.md: "The origins declare no gaps by themselves in a gateway's stream"; CHANGELOG.md: spools are
-kept. LIVETIER_PREVIOUS names a binary of 0.1.0.
+LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: audio stops before the upgrade, and returns while the origins are down. After step 4, the origins pause for
 0.3 s at a time while the new gateway publishes the backlog. `--control` starts with the new release.
 Expected: each segment that got 200 is published.
 """
 
-from operator_procedure_support import *
+import signal
+import time
+
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL, log_event, require_condition, wait_until_blocking
+from support.procedures import TaggedEncoder, check_encoders, restart_nodes, start_nodes, stop_nodes
+from support.runner import run_case
 
 
 class InterruptedEncoder(TaggedEncoder):
@@ -36,15 +41,15 @@ def find_violations(deployment: Deployment) -> list[str]:
     for _ in range(110):
         for signal_number, duration_s in ((signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.02)):
             for name in ORIGINS:
-                deployment.get_process(deployment.nodes[name]).send_signal(signal_number)
+                deployment.processes[name].send_signal(signal_number)
             time.sleep(duration_s)
     for encoder in encoders:
         encoder.is_stopping = True
     time.sleep(4)
-    gateway = deployment.nodes["gateway-1"]
-    is_empty = wait_until(lambda: deployment.get_metrics(gateway).get("gateway_spool_bytes") == 0, 60)
+    gateway = "gateway-1"
+    is_empty = wait_until_blocking(lambda: deployment.get_metrics(gateway).get("gateway_spool_bytes") == 0, 60)
     require_condition(is_empty, "the spool is not empty after 60 s")
     return [violation for encoder in encoders for violation in check_encoders(deployment, [encoder])]
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,13 +1,17 @@
 """A gateway with a data directory of 0.1.0 publishes a new encoder's media with an earlier run's section.
 
-Promise: CHANGELOG.md: "An encoder that starts while its gateway is down gets 412 even if the gateway has an earlier
-run's initialization section." LIVETIER_PREVIOUS names a binary of 0.1.0.
+LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: an encoder runs and stops under 0.1.0. Another one, with another resolution, starts during step 4 of the
 upgrade, while the gateway is down. `--control` runs the first encoder under the new release.
 Expected: the second encoder gets 412, or its media has its own section.
 """
 
-from operator_procedure_support import *
+import time
+
+from support.deployment import ORIGINS, Deployment, use_previous_release
+from support.environment import IS_CONTROL
+from support.procedures import TaggedEncoder, check_encoders, restart_nodes, start_nodes, stop_nodes
+from support.runner import run_case
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -31,4 +35,4 @@ def find_violations(deployment: Deployment) -> list[str]:
     return check_encoders(deployment, [first, second])
 
 
-run_case(find_violations, has_gateway=True)
+run_case(find_violations, Deployment(gateway_count=1))

@@ -1,6 +1,5 @@
 """With whole-segment uploads, audio numbers run ahead of the video without a limit, and a takeover then skips confirmed video.
 
-Promise: docs/encoders.md ("Video sets the boundaries"); docs/gateway.md (the standby continues at its first segment after the published media).
 Trigger: ffmpeg without `-streaming`, with key frames every 2.5 s and `-seg_duration 2`, on two gateways. The active encoder stops after 40 s.
 With --restart there is one gateway, and the encoder restarts after 40 s.
 Expected: one number means one time in both tracks. The takeover skips at most one segment, and the restart declares at most one gap.
@@ -8,9 +7,15 @@ Expected: one number means one time in both tracks. The takeover skips at most o
 """
 
 import asyncio
+import json
+import sys
 
-from encoder_support import find_box, start_dash_encoder, wait_for_exit
-from gateway_support import *
+from support.boxes import find_box
+from support.environment import IS_CONTROL, log_event
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import read_track
+from support.runner import run_case
 
 OPTIONS = f"-streaming 0 -ldash 0 -frag_type none -g {60 if IS_CONTROL else 75}"
 STANDBY_DELAY_S = 10
@@ -48,4 +53,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=1 if "--restart" in sys.argv else 2)
+    run_case(run_scenario, GatewayCluster(gateway_count=1 if "--restart" in sys.argv else 2))

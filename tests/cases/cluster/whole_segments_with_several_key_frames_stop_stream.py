@@ -1,6 +1,5 @@
 """Stock ffmpeg with whole 6 s segments and a key frame every 2 s loses its first audio, and often all later video. No fault.
 
-Promise: EN-1, BR-4, and docs/encoders.md ("Video sets the boundaries, and audio is cut at the nearest fragment").
 Trigger: `-streaming 0 -ldash 0 -seg_duration 6 -g 60`. The first audio request ends before the video's second key frame is read.
 That is a race, so six streams run, half of them with audio as the first output.
 Expected: all 720 frames and 1,126 audio frames of each stream are published.
@@ -9,8 +8,11 @@ Expected: all 720 frames and 1,126 audio frames of each stream are published.
 
 import asyncio
 
-from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
-from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from support.environment import IS_CONTROL
+from support.ffmpeg import start_dash_encoder, wait_for_exit
+from support.gateway import GatewayCluster
+from support.published import count_published_samples
+from support.runner import run_case
 
 EXPECTED_SAMPLE_COUNTS = [720, 1126]
 
@@ -38,4 +40,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(run_scenario, GatewayCluster())

@@ -1,6 +1,5 @@
 """A writer publishes audio again that the standby has just used to complete the writer's segment.
 
-Promise: docs/gateway.md, confirmed media "is published once, in order".
 Trigger: one encoder feeds two gateways with one request per fragment, and the standby's copy trails by 0.25 to 0.6 s. The writer
 misses 1 to 3 fragments of both tracks in the middle of a segment, as during a short restart.
 Expected: no fragment is published twice. `--control` omits no fragment.
@@ -8,8 +7,11 @@ Expected: no fragment is published twice. `--control` omits no fragment.
 
 import asyncio
 
-from audit_support import get_time
-from gateway_support import IS_CONTROL, GatewayCluster, ScriptedEncoder, list_repeated_segments, read_tags, run_case
+from support.environment import IS_CONTROL, get_time
+from support.gateway import GatewayCluster
+from support.published import list_repeated_segments, read_tags
+from support.runner import run_case
+from support.scripted_encoder import ScriptedEncoder
 
 
 async def send_track(encoder: ScriptedEncoder, track: str, start_time: float, omitted: tuple) -> None:
@@ -47,4 +49,4 @@ async def run_scenario(cluster: GatewayCluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, gateway_count=2)
+    run_case(run_scenario, GatewayCluster(gateway_count=2))

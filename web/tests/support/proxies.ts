@@ -1,9 +1,10 @@
-// Starts the proxies of deploy/ on loopback, with only their addresses, paths and token replaced.
+// Starts proxies on loopback. Those of deploy/ have only their addresses, paths and token replaced.
 
 import { chmod, mkdtemp, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { expect } from "@playwright/test";
 import { type Cluster, WEB_DIRECTORY } from "./cluster";
-import { allocatePorts, type ProcessSet } from "./processes";
+import { allocatePorts, fetchStatus, type ProcessSet } from "./processes";
 
 /** The address from which HAProxy connects, so that direct requests need no PROXY header. */
 export const HAPROXY_SOURCE = "127.0.0.2";
@@ -20,6 +21,28 @@ export async function startHaproxy(cluster: Cluster, processes: ProcessSet) {
   });
   processes.start("haproxy", ["-db", "-q", "-n", "256", "-f", path]);
   return port;
+}
+
+/** Returns the URL of a proxy that serves edge-1 under a path prefix, and answers other paths with 404. */
+export async function startPrefixProxy(cluster: Cluster, processes: ProcessSet) {
+  const port = await allocatePorts(1);
+  const path = join(await mkdtemp(join(cluster.directory, "proxy-")), "haproxy.cfg");
+  await writeFile(
+    path,
+    `listen prefix
+      mode http
+      bind 127.0.0.1:${port}
+      timeout connect 5s
+      timeout client 60s
+      timeout server 60s
+      http-request deny deny_status 404 unless { path_beg /video/ }
+      http-request replace-path /video(/.*) \\1
+      server edge ${new URL(cluster.getNode("edge-1").http_url).host}\n`,
+  );
+  processes.start("haproxy", ["-db", "-q", "-n", "256", "-f", path]);
+  const url = `http://127.0.0.1:${port}/video`;
+  await expect.poll(() => fetchStatus(`${url}/time`)).toBe(200);
+  return url;
 }
 
 /** Each returns its port. The backend is edge-1. */

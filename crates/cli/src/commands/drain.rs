@@ -39,9 +39,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let token = access.read_token(TokenScope::Admin)?;
     let client = ControlClient::new(access.config.clone().into())?;
     let name = &arguments.name.to_lowercase();
-    match access.config.find_node(name) {
+    match access.config.resolve_node(name, 0) {
         Ok(NodeConfig { role, .. }) => ensure!(
-            *role == Role::Edge,
+            role == Role::Edge,
             "{name} has role {role}, and only an edge can be drained"
         ),
         // A removed edge stays in the policy.
@@ -61,7 +61,7 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         Some(seconds) => Some(
             wait_until_empty(
                 &client,
-                access.config.find_node(name)?,
+                &client.find_running_node(name).await?,
                 Duration::from_secs(seconds.into()),
             )
             .await?,

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use livetier_cluster::{
-    Authority, HOSTS_DIRECTORY_NAME, build_config, export_host_directories, inherit_settings,
-    lock_configuration, parse_host_list, provision_directory,
+    Authority, HOSTS_DIRECTORY_NAME, POOLS_DIRECTORY_NAME, export_host_directories,
+    inherit_settings, lock_configuration, parse_host_list, provision_directory,
 };
 use livetier_edge::{PlaybackKeys, advance_ticket_keys};
 use livetier_node::{CONFIG_FILE_NAME, Config, read_text_file};
@@ -29,6 +29,10 @@ The host list has one line per node: NAME ROLE HOST [KEY=VALUE]...
   shield-2   shield   10.0.1.2
   edge-1     edge     10.0.2.1  provider=a public_host=edge-1.example.com
   edge-2     edge     10.0.2.2  provider=b public_host=edge-2.example.com
+  b-auto-*   edge     *.b.example.com  provider=b
+
+The last line is a pool. Any edge that has the files in pools/b-auto joins it under a name such as
+b-auto-7, and is reached at b-auto-7.b.example.com. No other host needs a change.
 
 Keys:
   region=NAME        The node's region [default: default]
@@ -82,7 +86,7 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
     let config = provision_directory(directory, config)?;
     if arguments.renew {
         let authority = Authority::load_or_create(&config)?;
-        for node in &config.nodes {
+        for node in config.iter_entries() {
             authority.renew_certificates(&config, node)?;
         }
     }
@@ -111,12 +115,22 @@ Keep all of {directory} private and backed up: it has the authority, the tokens 
             config_path = config_path.display(),
             directory = directory.display(),
         ))?;
+        for pool in &config.pools {
+            print_line(format_args!(
+                "Edges named {}-SUFFIX join with the content of {}.",
+                pool.name,
+                directory
+                    .join(POOLS_DIRECTORY_NAME)
+                    .join(&pool.name)
+                    .display()
+            ))?;
+        }
     }
     Ok(Outcome::Success)
 }
 
 fn parse_config(host_list: &str, data_directory: &Path) -> Result<Config> {
-    let config = build_config(parse_host_list(host_list, data_directory)?);
+    let config = parse_host_list(host_list, data_directory)?;
     config.validate()?;
     Ok(config)
 }

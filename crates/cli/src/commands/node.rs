@@ -13,13 +13,21 @@ pub struct Arguments {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The node's name in that file
+    /// The node's name in that file, or POOL-SUFFIX for an edge that joins a pool
     #[arg(long)]
     name: String,
+    /// Add this to each port of the pool, to run several of its edges on one host
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    port_offset: u16,
 }
 
 pub fn run(arguments: Arguments) -> Result<Outcome> {
-    livetier_node::run_process(&arguments.config, &arguments.name, run_role)?;
+    livetier_node::run_process(
+        &arguments.config,
+        &arguments.name,
+        arguments.port_offset,
+        run_role,
+    )?;
     Ok(Outcome::Success)
 }
 

@@ -100,6 +100,7 @@ async fn check_peers(config: &Config, name: &str) -> Result<()> {
 /// Writes the node of the host list's `line` and its certificates, and returns its host.
 fn replace_entry(config_path: &Path, line: &str) -> Result<String> {
     let replacement = parse_host_list(line, Path::new(""))?
+        .nodes
         .pop()
         .context("HOST is empty")?;
     let _lock = lock_configuration(config_path)?;

@@ -1,6 +1,7 @@
 //! Encrypted media and advert markers, from a gateway or the ingest API to an edge's manifests.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use livetier_cluster::Signal;
 use livetier_cmaf::{Fragment, InitSection, SCTE35_SCHEME};
 use livetier_node::TokenScope;
 use serde_json::{Value, json};
@@ -138,6 +139,29 @@ async fn event_track_marks_a_break_once_with_and_without_a_run_name() {
             "{mpd}"
         );
     }
+}
+
+#[tokio::test]
+async fn spooled_event_stays_with_its_run_although_its_request_is_delayed() {
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
+    let signal_origins = |signal| {
+        for name in ["origin-1", "origin-2", "origin-3"] {
+            fixture.signal_node(name, signal).unwrap();
+        }
+    };
+    signal_origins(Signal::STOP);
+    let encoder = ScriptedEncoder::with_run(&fixture, GATEWAY, "events");
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..3).await;
+    let reply = (encoder.send_file("Streams(scte35.cmfm)", EVENTS.into())).await;
+    assert_eq!(reply, (200, String::new()));
+    encoder.send_segments(ALL_TRACKS, 3..5).await;
+    // The origins receive each request at least this long after the run's last media has arrived.
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    signal_origins(Signal::CONT);
+    fixture.finish_stream(STREAM).await;
+    let (playlist, _) = fetch_manifests(&fixture).await;
+    assert_eq!(playlist.matches("SCTE35-OUT=0xFC").count(), 1, "{playlist}");
 }
 
 #[tokio::test]

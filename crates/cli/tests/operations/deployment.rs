@@ -234,7 +234,7 @@ impl Deployment {
     }
 }
 
-fn spawn_command(words: &[&str], config_path: PathBuf) -> Process {
+pub fn spawn_command(words: &[&str], config_path: PathBuf) -> Process {
     let arguments = words
         .iter()
         .map(Into::into)

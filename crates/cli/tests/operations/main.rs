@@ -4,6 +4,7 @@ mod certificates;
 mod control;
 mod deployment;
 mod monitoring;
+mod pools;
 mod protocol_version;
 mod provisioning;
 mod quic;

@@ -1,6 +1,7 @@
 //! QUIC on the internal listeners of running nodes.
 
 use livetier_cluster::{Topology, testing::TestCluster};
+use livetier_node::NodeContext;
 use livetier_wire::{FeedMessage, QuicTransport, WireError, client::Connection};
 
 use crate::PROGRAM;
@@ -15,23 +16,32 @@ async fn quic_has_the_same_checks_of_identity_as_tcp() {
         ("gateway-1", "shield-1", "shield-1", false),
         ("edge-1", "shield-1", "shield-2", false),
     ] {
-        let result = read_feed(&cluster, caller, server, expected_server).await;
+        let result = read_feed(&cluster.load_context(caller), server, expected_server).await;
         let case = format!("{caller} to {server} as {expected_server}");
         assert_eq!(result.is_ok(), is_served, "{case}: {:?}", result.err());
     }
 }
 
-async fn read_feed(
-    cluster: &TestCluster,
-    caller: &str,
+pub async fn read_feed(
+    context: &NodeContext,
     server: &str,
     expected_server: &str,
 ) -> Result<FeedMessage, WireError> {
-    let context = cluster.load_context(caller);
-    let address = cluster.node(server).internal.as_ref().unwrap().bind;
-    let identity = cluster.node(expected_server).identity();
+    let config = context.config();
+    let address = config
+        .find_node(server)
+        .unwrap()
+        .internal
+        .as_ref()
+        .unwrap()
+        .bind;
+    let identity = config.find_node(expected_server).unwrap().identity();
     let transport = QuicTransport::connect_peer(address, context.tls(), &identity).await?;
     let (connection, driver) = Connection::perform_handshake(transport).await?;
     tokio::spawn(driver);
-    connection.open_feed(None).await?.read_message().await
+    connection
+        .open_feed(&Default::default())
+        .await?
+        .read_message()
+        .await
 }

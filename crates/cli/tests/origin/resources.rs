@@ -4,14 +4,83 @@ use std::{fs, future::poll_fn};
 
 use axum::http::Request;
 use livetier_cluster::testing::wait_until;
-use livetier_node::TokenScope;
+use livetier_node::{TokenScope, settings::OriginSettings};
 use livetier_timeline::{PartKey, TrackId};
 use livetier_wire::{FetchRequest, Priority};
+use reqwest::{Method, StatusCode};
 use tokio::task::JoinSet;
 
-use crate::fixture::{NAMES, Origins, STREAM_PATH, send_with_retries};
+use crate::fixture::{
+    NAMES, Origins, STREAM_PATH, create_definition, create_part_bytes, send_with_retries,
+};
 
 const MAX_MEMORY_MIB: u64 = 512;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_beyond_the_capacity_is_refused_until_a_running_one_ends() {
+    // Each stream has one part a second, and 0.64 Mbit/s.
+    for (max_parts_per_s, max_ingest_mbps, key) in
+        [(2, 9, "max_parts_per_s"), (9, 1, "max_ingest_mbps")]
+    {
+        let settings = OriginSettings {
+            max_parts_per_s,
+            max_ingest_mbps,
+            ..OriginSettings::default()
+        };
+        let origins = Origins::create(settings).start_nodes().await;
+        let build_request = |method, stream: &str, path: &str| {
+            origins.build_request(NAMES[0], method, &format!("/v1/streams/{stream}{path}"))
+        };
+        let upload_part = async |stream: &str, msn: u64| {
+            let path = format!("/tracks/v0/parts/{msn}/0?duration_us=1000000&last=true");
+            send_with_retries(
+                build_request(Method::PUT, stream, &path).body(create_part_bytes(msn)),
+            )
+            .await
+        };
+        for stream in ["second", "third"] {
+            for request in [
+                build_request(Method::PUT, stream, "").json(&create_definition(60)),
+                build_request(Method::PUT, stream, "/tracks/v0/init").body("init"),
+            ] {
+                send_with_retries(request).await.error_for_status().unwrap();
+            }
+        }
+        for msn in 0..2 {
+            assert!(upload_part("test", msn).await.status().is_success());
+            assert!(upload_part("second", msn).await.status().is_success());
+            let refusal = upload_part("third", 0).await;
+            assert_eq!(refusal.status(), StatusCode::FORBIDDEN);
+            let message = refusal.text().await.unwrap();
+            assert!(
+                message.contains("over_capacity") && message.contains(key),
+                "{message}"
+            );
+        }
+        let end = send_with_retries(build_request(Method::POST, "second", "/end")).await;
+        end.error_for_status().unwrap();
+        assert!(upload_part("third", 0).await.status().is_success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_frame_of_an_open_segment_does_not_take_the_capacity() {
+    let settings = OriginSettings {
+        max_ingest_mbps: 1,
+        ..OriginSettings::default()
+    };
+    let origins = Origins::create(settings).start_nodes().await;
+    let build_request =
+        |path: &str| origins.build_request(NAMES[0], Method::PUT, &format!("/v1/streams/{path}"));
+    for request in [
+        build_request("test/tracks/v0/parts/0/0?duration_us=100000").body(create_part_bytes(0)),
+        build_request("second").json(&create_definition(60)),
+        build_request("second/tracks/v0/init").body("init"),
+        build_request("second/tracks/v0/parts/0/0?duration_us=100000").body("part"),
+    ] {
+        send_with_retries(request).await.error_for_status().unwrap();
+    }
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flood_of_the_largest_uploads_stays_within_the_memory_limit() {

@@ -92,6 +92,16 @@ impl Document {
         }
     }
 
+    /// Like `Document::from(text)`, but shares the compression with this thread's recent equal texts.
+    pub fn from_repeated_text(text: String) -> Self {
+        thread_local! {
+            static FRAGMENTS: RecentFragments = RecentFragments::default();
+        }
+        Self::from_fragments(vec![
+            FRAGMENTS.with(|fragments| fragments.get_or_insert(text)),
+        ])
+    }
+
     pub(crate) fn from_fragments(fragments: Vec<Arc<Fragment>>) -> Self {
         Self {
             fragments,
@@ -214,13 +224,16 @@ fn compress_text(text: &[u8]) -> CompressedText {
 
 /// Returns Brotli meta-blocks that refer to nothing outside `text` and end on a byte boundary.
 fn compress_brotli(mut text: &[u8]) -> Bytes {
-    let parameters = BrotliEncoderParams {
+    let mut parameters = BrotliEncoderParams {
         quality: 5,
         lgwin: BROTLI_WINDOW_BITS,
         catable: true,
         bare_stream: true,
         ..Default::default()
     };
+    // With this window the library keeps its default table of 32 MiB, whose page faults take 10 times as
+    // long as the compression. This one has 64 KiB. See `journal/match-capacity.md`.
+    (parameters.hasher.bucket_bits, parameters.hasher.block_bits) = (11, 3);
     let mut meta_blocks = Vec::new();
     brotli::BrotliCompress(&mut text, &mut meta_blocks, &parameters)
         .expect("neither a slice nor a vector fails");

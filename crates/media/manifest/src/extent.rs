@@ -12,7 +12,7 @@ use crate::{
 /// The skip boundary in target durations: the minimum of section 4.4.3.8.
 pub const SKIP_BOUNDARY: u64 = 6;
 /// Parts are listed for this many target durations (section 6.2.2).
-const PART_WINDOW: u64 = 3;
+pub const PART_WINDOW: u64 = 3;
 /// New viewers share a playlist for this many segments. A lower value shortens their playlists, and
 /// gives edges and caches more documents. See `journal/stateless-playlists.md`.
 const START_INTERVAL: u64 = 256;
@@ -171,7 +171,7 @@ impl StreamListing {
 
     /// A part window that begins with a gap is extended to the media before it, up to the skip boundary.
     /// Shaka revises its index only from the first segment with parts. If that is the one after the
-    /// gaps, it keeps an earlier hint in its place, and stops. See `journal/v26-shaka-freezes-after-gap.md`.
+    /// gaps, it keeps an earlier hint in its place, and stops. See `journal/bugs/v26-shaka-freezes-after-gap.md`.
     fn find_first_msn_with_parts(&self, track: TrackId) -> u64 {
         let listing = &self.tracks[usize::from(track)];
         let [oldest_msn, first_msn] = [SKIP_BOUNDARY, PART_WINDOW].map(|count| {
@@ -185,7 +185,7 @@ impl StreamListing {
 
     /// Whether `track` has ended, and a track of the other kind has ended before the middle of its last part.
     /// If parts are listed, hls.js ends only when both kinds have buffered that time.
-    /// See `journal/v11-hls-js-end.md`.
+    /// See `journal/bugs/v11-hls-js-end.md`.
     fn has_unplayable_last_part(&self, track: TrackId) -> bool {
         let listing = &self.tracks[usize::from(track)];
         let find_midpoint_us = || {

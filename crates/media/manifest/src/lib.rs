@@ -31,7 +31,7 @@ mod subtitles;
 pub use clip::{Clip, ClipEnd, ClipError, TimeRange};
 pub use dash::{DASH_DURATION_PARAMETER, DashOptions, get_dash_version, render_dash_manifest};
 pub use document::{Document, Encoding};
-pub use extent::{Extent, PlaylistRequest, SKIP_BOUNDARY, Span};
+pub use extent::{Extent, PART_WINDOW, PlaylistRequest, SKIP_BOUNDARY, Span};
 pub use format::Date;
 pub use listing::{MAX_CACHED_PLAYLISTS, StreamListing, TrackListing};
 pub use multivariant::render_multivariant_playlist;

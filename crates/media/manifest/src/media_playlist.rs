@@ -134,7 +134,7 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
 
 /// Returns the duration of the open segment's first part, if the hinted part is likely to begin the next
 /// segment. Shaka takes it for a part of the open one, and loads it twice unless it had the right
-/// duration for it. See `journal/v22-shaka-repeats-after-restart.md`.
+/// duration for it. See `journal/bugs/v22-shaka-repeats-after-restart.md`.
 fn predict_hint_duration_us(listing: &TrackListing, definition: &StreamDefinition) -> Option<u64> {
     let segment = listing.get_recent_segment(listing.last_position()?.msn)?;
     let duration_us = u64::from(segment.parts.first()?.duration_us);

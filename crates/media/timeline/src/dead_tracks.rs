@@ -2,7 +2,7 @@
 //!
 //! Browsers show no picture without audio, and no stock player leaves its language by itself. So the
 //! gaps of a dead audio track name another track's segments. The choice is made when the gap's record
-//! is applied, so it is the same on every node and never changes. See `journal/dead-tracks.md`.
+//! is applied, so it is the same on every node and never changes. See `journal/bugs/dead-tracks.md`.
 
 use serde::{Deserialize, Serialize};
 

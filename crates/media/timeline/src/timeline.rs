@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Incarnation, Incarnations, ListedEvent, Part, PartKey, PartLookup, Record,
+    Epoch, Incarnation, Incarnations, ListedEvent, PackedPages, Part, PartKey, PartLookup, Record,
     SteeringPolicy, StreamDefinition, SupersededTrack, Track, TrackChange, TrackId, TrackKind,
     track::infer_decode_time,
 };
@@ -18,6 +18,8 @@ const MAX_FORK_COUNT: usize = 16;
 pub struct Timeline {
     pub(crate) sequence: u64,
     pub(crate) streams: BTreeMap<Epoch, Stream>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) unloaded_names: BTreeMap<Epoch, Arc<str>>,
     pub(crate) epochs: BTreeMap<Arc<str>, Epoch>,
     pub(crate) steering: SteeringPolicy,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -71,7 +73,7 @@ impl Timeline {
         self.sequence
     }
 
-    /// All streams, ordered by epoch.
+    /// All loaded streams, ordered by epoch.
     pub fn streams(&self) -> impl ExactSizeIterator<Item = &Stream> {
         self.streams.values()
     }
@@ -150,6 +152,15 @@ impl Timeline {
             .get_mut(&epoch)?
             .tracks
             .get_mut(usize::from(track))
+    }
+
+    /// Iterates over the segments of each track, in an order that serialization keeps.
+    pub fn iter_packed_pages(&mut self) -> impl Iterator<Item = &mut dyn PackedPages> {
+        let tracks = self
+            .streams
+            .values_mut()
+            .flat_map(|stream| &mut stream.tracks);
+        tracks.map(|track| &mut track.segments as _)
     }
 
     /// Looks a part up by its key. `None` means that the stream or the track is unknown.
@@ -250,16 +261,7 @@ impl Timeline {
     /// Copies the state from which a cold node starts: everything but the segments that are older
     /// than the short playlist. Its size does not depend on the rewind window.
     pub fn to_tail(&self) -> Self {
-        Self {
-            sequence: self.sequence,
-            streams: self
-                .streams()
-                .map(|stream| (stream.epoch, stream.to_tail()))
-                .collect(),
-            epochs: self.epochs.clone(),
-            steering: self.steering.clone(),
-            forks: self.forks.clone(),
-        }
+        self.to_partial_tail(|_| true)
     }
 }
 
@@ -347,7 +349,8 @@ impl Stream {
         })
     }
 
-    fn to_tail(&self) -> Self {
+    /// Copies this stream as [`Timeline::to_tail`] does.
+    pub fn to_tail(&self) -> Self {
         // The margin lets an edge render a playlist that ends before the newest committed part.
         let duration_us =
             self.definition.live_window_us() + 4 * self.definition.target_duration_us();

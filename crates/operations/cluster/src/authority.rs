@@ -102,7 +102,9 @@ impl Authority {
         let key = read_certified_key(&spec.path, &spec.path)?;
         let certificate = key.end_entity_cert()?;
         for host in &spec.hosts {
-            verify_server_name(&certificate.try_into()?, &host.as_str().try_into()?)?;
+            // A pool's wildcard is checked with the name of a member.
+            let host = host.replace('*', "member");
+            verify_server_name(&certificate.try_into()?, &host.try_into()?)?;
         }
         let (_, certificate) = parse_x509_certificate(certificate)?;
         let (_, authority) = parse_x509_certificate(&self.certificate)?;

@@ -13,9 +13,12 @@ use crate::files::write_derived_file;
 
 /// The subdirectory with one directory per host.
 pub const HOSTS_DIRECTORY_NAME: &str = "hosts";
+/// The subdirectory with one directory per pool, which each of its members needs.
+pub const POOLS_DIRECTORY_NAME: &str = "pools";
 
 /// Copies from the provisioned `directory` to `hosts/HOST` the configuration, the authority's
-/// certificate and the secrets of that host's nodes. Returns the node names of each host.
+/// certificate and the secrets of that host's nodes, and likewise to `pools/POOL`.
+/// Returns the node names of each host.
 pub fn export_host_directories(directory: &Path) -> Result<BTreeMap<String, Vec<String>>> {
     let config = Config::load_unresolved(&directory.join(CONFIG_FILE_NAME))?;
     for (key, path) in [
@@ -40,17 +43,36 @@ pub fn export_host_directories(directory: &Path) -> Result<BTreeMap<String, Vec<
             .nodes
             .iter()
             .filter(|node| names.contains(&node.name));
-        let paths = nodes
-            .flat_map(|node| list_secrets(&config, node))
-            .chain([CONFIG_FILE_NAME.into(), config.ca_certificate.clone()])
-            .filter(|path| directory.join(path).exists())
-            .collect();
-        let host_directory = directory.join(HOSTS_DIRECTORY_NAME).join(host);
-        copy_files(&paths, directory, &host_directory)
-            .and_then(|()| remove_other_secrets(&paths, &config.secrets_dir, &host_directory))
-            .with_context(|| format!("cannot write {}", host_directory.display()))?;
+        export_files(
+            &config,
+            nodes,
+            directory,
+            &Path::new(HOSTS_DIRECTORY_NAME).join(host),
+        )?;
+    }
+    for pool in &config.pools {
+        let path = Path::new(POOLS_DIRECTORY_NAME).join(&pool.name);
+        export_files(&config, [pool].into_iter(), directory, &path)?;
     }
     Ok(hosts)
+}
+
+/// Copies the files that `entries` need from `directory` to its `subdirectory`.
+fn export_files<'a>(
+    config: &Config,
+    entries: impl Iterator<Item = &'a NodeConfig>,
+    directory: &Path,
+    subdirectory: &Path,
+) -> Result<()> {
+    let paths = entries
+        .flat_map(|entry| list_secrets(config, entry))
+        .chain([CONFIG_FILE_NAME.into(), config.ca_certificate.clone()])
+        .filter(|path| directory.join(path).exists())
+        .collect();
+    let destination = directory.join(subdirectory);
+    copy_files(&paths, directory, &destination)
+        .and_then(|()| remove_other_secrets(&paths, &config.secrets_dir, &destination))
+        .with_context(|| format!("cannot write {}", destination.display()))
 }
 
 fn list_secrets(config: &Config, node: &NodeConfig) -> Vec<PathBuf> {

@@ -1,4 +1,5 @@
 //! The host list of `livetier init`: one line per node, `NAME ROLE HOST [KEY=VALUE]...`.
+//! A name that ends in `-*` declares a pool.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -9,18 +10,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use livetier_node::{Listener, NodeConfig, Role};
+use livetier_node::{Config, Listener, NodeConfig, Role};
 use rustls::pki_types::ServerName;
 
-use crate::NodeSpec;
+use crate::{NodeSpec, build_config};
 
 /// A listener's port is the node's base port plus the index of its key here.
 const LISTENER_KEYS: [&str; 5] = ["https", "http", "internal", "replication", "admin"];
+const POOL_SUFFIX: &str = "-*";
 const OPTION_KEYS: &str = "region, provider, public_host, bind, base_port, https_port, cleartext, certificate or private_key";
 
-/// Parses a host list. Each node's `data_dir` is `data_directory/NAME`.
-pub fn parse_host_list(text: &str, data_directory: &Path) -> Result<Vec<NodeConfig>> {
-    let mut nodes = Vec::new();
+/// Parses a host list into a configuration with default settings, which is not validated as a whole.
+/// Each node's `data_dir` is `data_directory/NAME`.
+pub fn parse_host_list(text: &str, data_directory: &Path) -> Result<Config> {
+    let mut config = build_config(Vec::new());
     let mut first_lines = HashMap::new();
     for (line, line_number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
         let words: Vec<_> = line
@@ -49,12 +52,15 @@ pub fn parse_host_list(text: &str, data_directory: &Path) -> Result<Vec<NodeConf
                 );
             }
         }
-        nodes.push(node);
+        match words[0].ends_with(POOL_SUFFIX) {
+            true => config.pools.push(node),
+            false => config.nodes.push(node),
+        }
     }
-    Ok(nodes)
+    Ok(config)
 }
 
-/// A lowercase hostname or an IP address.
+/// A lowercase hostname, which in a pool may begin with `*.`, or an IP address.
 #[derive(Clone)]
 struct Host(String);
 
@@ -78,7 +84,10 @@ fn parse_node(words: &[&str]) -> Result<NodeConfig> {
     let role = Role::try_from(role.to_string()).map_err(anyhow::Error::msg)?;
     let mut options = Options::parse(options)?;
     let spec = NodeSpec {
-        name: name.to_lowercase(),
+        name: name
+            .strip_suffix(POOL_SUFFIX)
+            .unwrap_or(name)
+            .to_lowercase(),
         role,
         region: options
             .take_label("region")
@@ -107,6 +116,13 @@ fn parse_node(words: &[&str]) -> Result<NodeConfig> {
         bail!("unknown key {key:?}, expected {OPTION_KEYS}");
     }
     node.validate()?;
+    ensure!(
+        name.ends_with(POOL_SUFFIX)
+            || !node
+                .listeners()
+                .any(|(_, listener)| listener.advertised_host().starts_with('*')),
+        "only a pool, whose name ends in {POOL_SUFFIX}, can have * in a host"
+    );
     Ok(node)
 }
 
@@ -195,7 +211,7 @@ impl FromStr for Host {
     fn from_str(text: &str) -> Result<Self> {
         let host = text.trim_matches(['[', ']']).to_lowercase();
         ensure!(
-            ServerName::try_from(host.as_str()).is_ok(),
+            ServerName::try_from(host.strip_prefix("*.").unwrap_or(&host)).is_ok(),
             "expected a hostname or an IP address, without a port"
         );
         Ok(Self(host))
@@ -209,7 +225,7 @@ mod tests {
     use super::*;
 
     fn parse(text: &str) -> Result<Vec<NodeConfig>> {
-        parse_host_list(text, Path::new("data"))
+        Ok(parse_host_list(text, Path::new("data"))?.nodes)
     }
 
     #[test]
@@ -247,6 +263,7 @@ mod tests {
             ("a cache h", "line 1: unknown role \"cache\""),
             ("a edge h", "line 1: provider: required for role edge"),
             ("a shield ../h", "line 1: invalid host \"../h\""),
+            ("a edge *.h provider=a", "line 1: only a pool"),
             ("a shield h zone=1", "line 1: unknown key \"zone\""),
             (
                 "a shield h base_port=65535",

@@ -19,7 +19,7 @@ mod topology;
 pub use authority::Authority;
 pub use config_file::{apply_overrides, write_config};
 pub use descriptor::{ClusterDescriptor, DESCRIPTOR_FILE_NAME, NodeDescriptor};
-pub use export::{HOSTS_DIRECTORY_NAME, export_host_directories};
+pub use export::{HOSTS_DIRECTORY_NAME, POOLS_DIRECTORY_NAME, export_host_directories};
 pub use files::{lock_configuration, write_private_file};
 pub use hosts::parse_host_list;
 pub use local::LocalCluster;

@@ -29,7 +29,7 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
         config_path.display()
     );
     let authority = Authority::load_or_create(&resolved)?;
-    for node in &resolved.nodes {
+    for node in resolved.iter_entries() {
         authority.update_certificates(&resolved, node)?;
         let ticket_key_path = node
             .provider
@@ -62,7 +62,7 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
 
 /// Returns the nodes of `config` with the tokens and settings of the configuration that is
 /// already in `directory`, if there is one.
-pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
+pub fn inherit_settings(directory: &Path, mut config: Config) -> Result<Config> {
     let path = directory.join(CONFIG_FILE_NAME);
     if !path.try_exists()? {
         return Ok(config);
@@ -101,7 +101,9 @@ pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
             path.display()
         );
     }
+    config.inherit_shield_indices(&existing);
     Ok(Config {
+        pools: config.pools,
         nodes: config.nodes,
         ..existing
     })

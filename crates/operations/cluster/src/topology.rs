@@ -99,6 +99,7 @@ impl NodeSpec {
             role,
             region: self.region.clone(),
             provider: self.provider.clone(),
+            shield_index: None,
             data_dir: Path::new("data").join(&self.name),
             https_certificate: None,
             https_private_key: None,

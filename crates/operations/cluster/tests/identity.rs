@@ -2,7 +2,7 @@
 
 use std::{fs, io};
 
-use livetier_cluster::{Authority, Topology, testing::TestCluster};
+use livetier_cluster::{Authority, Topology, parse_host_list, testing::TestCluster};
 use livetier_node::{
     Config, Role,
     tls::{Identity, NodeTls},
@@ -122,4 +122,81 @@ fn append_authority(cluster: &TestCluster, trusted: &TestCluster) {
     let bundle =
         [cluster, trusted].map(|cluster| fs::read(&cluster.config().ca_certificate).unwrap());
     fs::write(&cluster.config().ca_certificate, bundle.concat()).unwrap();
+}
+
+/// Returns a cluster with the pools `a-auto` and `b-auto`.
+fn create_cluster_with_pools() -> TestCluster {
+    TestCluster::create("", Topology::new(2, 2), |config| {
+        let lines = "a-auto-* edge *.a.example provider=a\nb-auto-* edge *.b.example provider=b";
+        config.pools = parse_host_list(lines, "data".as_ref()).unwrap().pools;
+    })
+}
+
+fn load_member_tls(config: &Config, name: &str) -> NodeTls {
+    NodeTls::load(config, &config.resolve_node(name, 0).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn member_needs_the_certificate_of_a_listed_pool() {
+    let cluster = create_cluster_with_pools();
+    let (config, shield) = (cluster.config(), load_tls(cluster.config(), "shield-1"));
+    let member = load_member_tls(config, "a-auto-7");
+    let identity = connect_to_shield(&member, &shield).await.unwrap();
+    assert_eq!((&*identity.name, identity.role), ("a-auto-7", Role::Edge));
+
+    let mut without_pool = config.clone();
+    without_pool.pools.remove(0);
+    let other_shield = load_tls(&without_pool, "shield-1");
+    assert_refused(&member, &other_shield, "not in the configuration").await;
+
+    // The stranger trusts this cluster's authority, but its own has issued its certificate.
+    let foreign = create_cluster_with_pools();
+    let authorities =
+        [foreign.config(), config].map(|config| fs::read(&config.ca_certificate).unwrap());
+    fs::write(&foreign.config().ca_certificate, authorities.concat()).unwrap();
+    let stranger = load_member_tls(foreign.config(), "a-auto-8");
+    assert_refused(&stranger, &shield, "UnknownIssuer").await;
+}
+
+#[tokio::test]
+async fn member_cannot_take_a_name_outside_its_pool() {
+    let cluster = create_cluster_with_pools();
+    let shield = load_tls(cluster.config(), "shield-1");
+    for name in [
+        "edge-1",
+        "b-auto-1",
+        "a-auto",
+        "a-auto-",
+        "a-auto-1.example",
+        "a-automatic-1",
+    ] {
+        let message = [&[name.len() as u8], name.as_bytes()].concat();
+        let certified = cluster.config().pools[0].identity();
+        let error = shield
+            .read_member_name(certified, &mut &*message)
+            .await
+            .unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::PermissionDenied, "{name}");
+    }
+}
+
+#[test]
+fn pool_needs_a_wildcard_host_and_names_of_its_own() {
+    let origins = "o1 origin o1\no2 origin o2\no3 origin o3\ns shield s\n";
+    for (lines, expected) in [
+        ("p-* edge h provider=a", "pools[0].https.advertise"),
+        ("p-* shield *.h", "pools[0].role"),
+        (
+            "p-* edge *.h provider=a\np-1 edge e provider=b",
+            "pools[0].name",
+        ),
+        (
+            "p-* edge *.h provider=a\np-q-* edge *.i provider=b",
+            "pools[0].name",
+        ),
+    ] {
+        let config = parse_host_list(&format!("{origins}{lines}"), "data".as_ref()).unwrap();
+        let message = config.validate().unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{message}");
+    }
 }

@@ -1,8 +1,8 @@
 //! Requests to the admin listeners and to the origins' steering API.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use livetier_node::{Config, NodeConfig, Role, status::NodeStatus};
 use livetier_timeline::SteeringUpdate;
@@ -32,14 +32,40 @@ impl ControlClient {
         Ok(Self { config, http })
     }
 
-    /// Asks all nodes for their status, concurrently.
+    /// Asks all nodes for their status, concurrently, and then the members of pools that the shields name.
     pub async fn collect_report(&self) -> ClusterReport {
-        let reports = self
-            .config
-            .nodes
-            .iter()
-            .map(|node| async move { NodeReport::new(node, self.fetch_status(node).await) });
-        ClusterReport::new(join_all(reports).await)
+        let mut reports = self.fetch_reports(&self.config.nodes).await;
+        reports.extend(self.fetch_reports(&self.list_members(&reports)).await);
+        ClusterReport::new(reports)
+    }
+
+    /// Returns the entry of the node `name`, or of the running member of a pool with that name.
+    pub async fn find_running_node(&self, name: &str) -> Result<NodeConfig> {
+        if self.config.find_pool(name).is_none() {
+            return self.config.find_node(name).cloned();
+        }
+        let reports = (self.fetch_reports(self.config.nodes_with_role(Role::Shield))).await;
+        let mut members = self.list_members(&reports).into_iter();
+        (members.find(|member| member.name == name))
+            .with_context(|| format!("{name} reports to no shield"))
+    }
+
+    async fn fetch_reports(&self, nodes: impl IntoIterator<Item = &NodeConfig>) -> Vec<NodeReport> {
+        let mut reports = Vec::new();
+        for node in nodes {
+            reports.push(async move { NodeReport::new(node, self.fetch_status(node).await) });
+        }
+        join_all(reports).await
+    }
+
+    fn list_members(&self, reports: &[NodeReport]) -> Vec<NodeConfig> {
+        let shields = reports.iter().filter(|report| report.role == Role::Shield);
+        let statuses = shields.flat_map(|report| &report.status);
+        let port_offsets = BTreeMap::from_iter(statuses.flat_map(|status| &status.pool_members));
+        (port_offsets.into_iter())
+            .filter(|(name, _)| self.config.find_pool(name).is_some())
+            .filter_map(|(name, &port_offset)| self.config.resolve_node(name, port_offset).ok())
+            .collect()
     }
 
     /// Commits `update` through any origin, after checking its names against the configuration.
@@ -62,15 +88,14 @@ impl ControlClient {
         let edges = self.config.nodes_with_role(Role::Edge);
         for provider in update.weights.iter().flat_map(|weights| weights.keys()) {
             ensure!(
-                edges
-                    .clone()
-                    .any(|edge| edge.provider.as_ref() == Some(provider)),
+                self.config.iter_providers().any(|name| name == provider),
                 "the configuration has no edge of provider {provider:?}"
             );
         }
         for name in &update.drain {
             ensure!(
-                edges.clone().any(|edge| edge.name == *name),
+                edges.clone().any(|edge| edge.name == *name)
+                    || self.config.find_pool(name).is_some(),
                 "the configuration has no edge named {name:?}"
             );
         }

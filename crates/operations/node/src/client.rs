@@ -46,8 +46,7 @@ impl Config {
         let builder = reqwest::Client::builder().no_proxy();
         Ok(
             if self
-                .nodes
-                .iter()
+                .iter_entries()
                 .any(|node| node.https_certificate.is_some())
             {
                 builder.tls_certs_merge(authorities)

@@ -40,6 +40,7 @@ type StatusSource = Box<dyn Fn(&mut NodeStatus) + Send + Sync>;
 struct SharedState {
     config_path: PathBuf,
     node: NodeConfig,
+    port_offset: u16,
     config: watch::Sender<Arc<Config>>,
     tls: NodeTls,
     registry: Mutex<Registry>,
@@ -57,11 +58,15 @@ struct SharedState {
 impl NodeContext {
     /// Loads the configuration and the certificates of the node `name`, and creates its `data_dir`.
     pub fn load(config_path: &Path, name: &str) -> Result<Self> {
+        Self::load_with_port_offset(config_path, name, 0)
+    }
+
+    /// Like [`Self::load`]. `port_offset` is added to each port of a pool's member.
+    pub fn load_with_port_offset(config_path: &Path, name: &str, port_offset: u16) -> Result<Self> {
         let config = Config::load(config_path)?;
         let node = config
-            .find_node(name)
-            .with_context(|| config_path.display().to_string())?
-            .clone();
+            .resolve_node(name, port_offset)
+            .with_context(|| config_path.display().to_string())?;
         let tls = NodeTls::load(&config, &node)?;
         let creation = std::fs::create_dir_all(&node.data_dir);
         // A cache serves without its disk.
@@ -78,6 +83,7 @@ impl NodeContext {
         Ok(Self(Arc::new(SharedState {
             config_path: config_path.to_owned(),
             node,
+            port_offset,
             config: watch::Sender::new(Arc::new(config)),
             tls,
             registry: Mutex::new(registry),
@@ -95,6 +101,11 @@ impl NodeContext {
     /// This node's entry, as it was when the process started.
     pub fn node(&self) -> &NodeConfig {
         &self.0.node
+    }
+
+    /// What this node adds to the ports of its pool.
+    pub fn port_offset(&self) -> u16 {
+        self.0.port_offset
     }
 
     /// The latest valid configuration. Call it per request to follow token rotation.

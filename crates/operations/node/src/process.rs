@@ -57,9 +57,11 @@ pub fn raise_open_file_limit() -> Result<()> {
 }
 
 /// Runs the node `name` until `run_role` returns. A panic on any thread aborts the process.
+/// `port_offset` is added to each port of a pool's member.
 pub fn run_process(
     config_path: &Path,
     name: &str,
+    port_offset: u16,
     run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,
 ) -> Result<()> {
     let print_panic = std::panic::take_hook();
@@ -72,10 +74,10 @@ pub fn run_process(
         print_panic(panic);
         std::process::abort();
     }));
-    let context = NodeContext::load(config_path, name)?;
+    let context = NodeContext::load_with_port_offset(config_path, name, port_offset)?;
     let _lock = lock_part_files(context.node())?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(choose_thread_count(context.node().role)?)
+        .worker_threads(choose_thread_count(&context)?)
         .enable_all()
         .build()?;
     let result = runtime.block_on(supervise_role(context, run_role));
@@ -166,12 +168,13 @@ async fn supervise_role(
 }
 
 /// The runtime is small so that hundreds of nodes fit on one machine. An edge serves viewers on
-/// separate threads.
-fn choose_thread_count(role: Role) -> Result<usize> {
-    let maximum = match role {
+/// separate threads, and receives their misses here: about 3.5 Gbit/s on one thread.
+fn choose_thread_count(context: &NodeContext) -> Result<usize> {
+    let cpu_count = std::thread::available_parallelism()?;
+    let maximum = match context.node().role {
         Role::Origin | Role::Shield => 4,
         Role::Gateway => 2,
-        Role::Edge => 1,
+        Role::Edge => (1 + context.config().edge.threads.unwrap_or(cpu_count).get() / 2).min(4),
     };
-    Ok(std::thread::available_parallelism()?.get().min(maximum))
+    Ok(cpu_count.get().min(maximum))
 }

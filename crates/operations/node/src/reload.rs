@@ -49,7 +49,7 @@ async fn run_blocking<T: Send + 'static>(
 fn reload_files(context: &NodeContext) -> Result<()> {
     let config = Config::load(context.config_path())?;
     let running = context.node();
-    let node = config.find_node(&running.name)?.clone();
+    let node = config.resolve_node(&running.name, context.port_offset())?;
     let previous_authorities = context.tls().get_authorities();
     let https_result = context.tls().reload(&config, &node)?;
     let node_count = config.nodes.len();
@@ -59,6 +59,7 @@ fn reload_files(context: &NodeContext) -> Result<()> {
     let static_keys = NodeConfig {
         https_certificate: running.https_certificate.clone(),
         https_private_key: running.https_private_key.clone(),
+        shield_index: running.shield_index,
         ..node
     };
     let error = (static_keys != *running).then(|| {
@@ -74,9 +75,8 @@ fn reload_files(context: &NodeContext) -> Result<()> {
 
 fn read_file_versions(context: &NodeContext) -> FileVersions {
     let config = context.config();
-    let node = config
-        .find_node(&context.node().name)
-        .unwrap_or(context.node());
+    let node = config.resolve_node(&context.node().name, context.port_offset());
+    let node = node.as_ref().unwrap_or(context.node());
     [
         context.config_path(),
         &config.ca_certificate,

@@ -49,6 +49,9 @@ pub struct NodeStatus {
     pub sent_bytes: u64,
     pub cache: Option<CacheStatus>,
     pub upstreams: Vec<UpstreamStatus>,
+    /// The members of pools that report to a shield, each with its port offset.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub pool_members: BTreeMap<String, u16>,
     pub replication: Option<ReplicationStatus>,
     /// An origin's steering policy, as `GET /v1/steering` returns it.
     pub steering: Option<serde_json::Value>,

@@ -3,8 +3,17 @@
 //! An identity certificate has one DNS name, `NAME.ROLE.livetier.internal`. Nodes verify that name
 //! and ignore the address, so a proxy or a NAT can be on any link. The certificate of an `https`
 //! listener is a separate one with no such name.
+//!
+//! The members of a pool share the pool's certificate. Each sends its own name after the handshake,
+//! as one byte for the length and then the name.
 
-use std::{collections::VecDeque, io, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    io,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -17,6 +26,7 @@ use rustls::{
     version::TLS13,
 };
 use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     sync::{oneshot, watch},
     time::timeout,
@@ -24,7 +34,8 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::{
-    Config, NodeConfig, Role, certificate::HttpsCertificate, configure_node_socket, read_text_file,
+    Config, NodeConfig, Role, certificate::HttpsCertificate, config::is_member_name,
+    configure_node_socket, read_text_file,
 };
 
 /// The time limit of a TLS handshake.
@@ -92,7 +103,19 @@ impl NodeTls {
         configure_node_socket(&stream)?;
         let server_name = ServerName::try_from(peer.to_dns_name()).map_err(io::Error::other)?;
         let connector = TlsConnector::from(self.credentials.borrow().client.clone());
-        timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, stream)).await?
+        let mut stream =
+            timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, stream)).await??;
+        self.send_member_name(&mut stream).await?;
+        Ok(stream)
+    }
+
+    /// Follows a client's handshake. It sends nothing unless this node is a member of a pool.
+    pub async fn send_member_name(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let Some(name) = self.credentials.borrow().member_name.clone() else {
+            return Ok(());
+        };
+        let message = [&[name.len() as u8], name.as_bytes()].concat();
+        stream.write_all(&message).await
     }
 
     /// Runs the server handshake on `stream`. It fails unless the client has one of
@@ -104,10 +127,14 @@ impl NodeTls {
     ) -> io::Result<(server::TlsStream<TcpStream>, Identity)> {
         configure_node_socket(&stream)?;
         let acceptor = TlsAcceptor::from(self.credentials.borrow().server.clone());
-        let stream = self.limit_handshake(acceptor.accept(stream)).await?;
-        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let identity = self.authorize_peer(chain, allowed_roles)?;
-        Ok((stream, identity))
+        self.limit_handshake(async {
+            let mut stream = acceptor.accept(stream).await?;
+            let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+            let certified = self.authorize_peer(chain, allowed_roles)?;
+            let identity = self.read_member_name(certified, &mut stream).await?;
+            Ok((stream, identity))
+        })
+        .await
     }
 
     /// Runs a server's `handshake` until [`HANDSHAKE_TIMEOUT`], or until newer ones evict it.
@@ -122,7 +149,7 @@ impl NodeTls {
     }
 
     /// Returns the identity in a client's verified `chain`, if it has one of `allowed_roles` and is
-    /// listed in the current configuration.
+    /// listed in the current configuration. [`Self::read_member_name`] must follow.
     pub fn authorize_peer(
         &self,
         chain: &[CertificateDer],
@@ -136,12 +163,32 @@ impl NodeTls {
                     peer.name, peer.role
                 )
             }
-            Some(peer) if !self.credentials.borrow().members.contains(&peer) => {
+            Some(peer) if !self.credentials.borrow().listed_identities.contains(&peer) => {
                 format!("{} {} is not in the configuration", peer.role, peer.name)
             }
             Some(peer) => return Ok(peer),
         };
         Err(io::Error::new(io::ErrorKind::PermissionDenied, cause))
+    }
+
+    /// Returns the identity of a client whose certificate has `certified`. If that is a pool, it reads the
+    /// member's name from `stream`.
+    pub async fn read_member_name(
+        &self,
+        certified: Identity,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Identity> {
+        if !(self.credentials.borrow().pool_names).contains(&certified.name) {
+            return Ok(certified);
+        }
+        let mut bytes = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut bytes).await?;
+        let name = String::from_utf8_lossy(&bytes).into_owned();
+        if !is_member_name(&certified.name, &name) {
+            let cause = format!("{name:?} is not a name in the pool {}", certified.name);
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, cause));
+        }
+        Ok(Identity { name, ..certified })
     }
 
     /// Returns the current configuration of a client of another node.
@@ -155,12 +202,14 @@ impl NodeTls {
         ServerConfig::clone(&self.credentials.borrow().server)
     }
 
-    /// Waits until `peer` leaves the configuration, which revokes its open connections.
+    /// Waits until `peer`, or its pool, leaves the configuration, which revokes its open connections.
     pub async fn wait_until_removed(&self, peer: &Identity) {
         let mut changes = self.credentials.subscribe();
-        let _ = changes
-            .wait_for(|credentials| !credentials.members.contains(peer))
-            .await;
+        let is_removed = |credentials: &Credentials| {
+            !credentials.listed_identities.contains(peer)
+                && !(credentials.pool_names.iter()).any(|pool| is_member_name(pool, &peer.name))
+        };
+        let _ = changes.wait_for(is_removed).await;
     }
 
     /// Builds the TLS configuration of the `https` listener, with ALPN `h2` and `http/1.1` and
@@ -282,7 +331,11 @@ struct Credentials {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     https: Option<HttpsCertificate>,
-    members: Vec<Identity>,
+    /// Of all nodes and pools.
+    listed_identities: HashSet<Identity>,
+    pool_names: Vec<String>,
+    /// This node's name, if it is a member of a pool.
+    member_name: Option<String>,
     authorities: Vec<CertificateDer<'static>>,
     /// Of the identity and the authority.
     expiry_timestamp: i64,
@@ -313,8 +366,9 @@ impl Credentials {
                     config.ca_certificate.display()
                 )
             })?;
+        let pool = config.find_pool(&node.name);
         ensure!(
-            Identity::from_certificate(certificate) == Some(node.identity()),
+            Identity::from_certificate(certificate) == Some(pool.unwrap_or(node).identity()),
             "{} was not issued to {} {}",
             path.display(),
             node.role,
@@ -348,7 +402,9 @@ impl Credentials {
             https,
             authorities,
             expiry_timestamp,
-            members: config.nodes.iter().map(NodeConfig::identity).collect(),
+            listed_identities: config.iter_entries().map(NodeConfig::identity).collect(),
+            pool_names: config.pools.iter().map(|pool| pool.name.clone()).collect(),
+            member_name: pool.map(|_| node.name.clone()),
         })
     }
 }

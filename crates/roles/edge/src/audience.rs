@@ -1,7 +1,7 @@
 //! Counts the viewers that an edge reports and waits for in a drain.
 //!
 //! An HTTP/1.1 player has several connections, and a player that closes each connection after one
-//! request mostly has none. See `journal/o13-viewers-are-not-connections.md`.
+//! request mostly has none. See `journal/bugs/o13-viewers-are-not-connections.md`.
 
 use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},

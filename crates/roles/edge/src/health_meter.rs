@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use livetier_http::Statistics;
 use livetier_node::NodeContext;
-use livetier_relay::Relay;
+use livetier_relay::{LoadReport, Relay};
 
 use crate::{
     rules::Confirmation,
@@ -81,9 +81,16 @@ impl HealthMeter {
             is_silent: self.reachability.is_silent(),
             ports: self.context.node().into(),
         };
-        let has_remote_provider = environment.directory.has_remote_provider;
-        self.relay
-            .set_load_report(&self.health.encode(), has_remote_provider);
+        let (node, (status, load)) = (self.context.node(), self.health.encode());
+        self.relay.set_load_report(LoadReport {
+            region: node.region.as_str().into(),
+            status: status.into(),
+            load: load.into(),
+            port_offset: (environment.config.find_pool(&node.name))
+                .map(|_| self.context.port_offset()),
+            requests_table: false,
+            includes_all_regions: environment.directory.has_remote_provider,
+        });
         self.context.set_ready(availability != Availability::Down);
     }
 

@@ -10,7 +10,7 @@ mod environment_builder;
 mod heads;
 mod health_meter;
 mod key_loader;
-mod lister;
+mod listing_publisher;
 mod metrics;
 mod player;
 mod range;

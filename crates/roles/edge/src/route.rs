@@ -65,9 +65,10 @@ pub struct PlaylistQuery {
 impl<'a> Route<'a> {
     pub fn parse(path: &'a str) -> Option<Self> {
         let (token, path) = match path.strip_prefix("/t/") {
-            Some(rest) => rest
-                .split_once('/')
-                .map(|(token, rest)| (Some(token), rest))?,
+            Some(rest) => {
+                let index = memchr::memchr(b'/', rest.as_bytes())?;
+                (Some(&rest[..index]), &rest[index + 1..])
+            }
             None => (None, path.strip_prefix('/')?),
         };
         let (stream_name, rest) = split_component(path.strip_prefix("live/")?)?;
@@ -116,9 +117,8 @@ impl<'a> Route<'a> {
 impl PlaylistQuery {
     pub fn parse(query: &str) -> Self {
         let (mut msn, mut part, mut is_delta) = (None, None, false);
-        for parameter in query
-            .split('&')
-            .filter_map(|parameter| parameter.strip_prefix("_HLS_"))
+        for parameter in
+            iter_parameters(query).filter_map(|parameter| parameter.strip_prefix("_HLS_"))
         {
             if let Some(digits) = parameter.strip_prefix("msn=") {
                 msn = Some(parse_decimal(digits.as_bytes()));
@@ -146,9 +146,14 @@ impl PlaylistQuery {
 
 /// Returns the value of the query parameter `name`, not percent-decoded.
 pub fn find_parameter<'a>(query: &'a str, name: &str) -> Option<&'a str> {
-    query
-        .split('&')
-        .find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+    iter_parameters(query).find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Like `query.split('&')`, but with vector instructions, because a CMCD report is long.
+fn iter_parameters(query: &str) -> impl Iterator<Item = &str> {
+    let mut start = 0;
+    let ends = memchr::memchr_iter(b'&', query.as_bytes()).chain([query.len()]);
+    ends.map(move |end| &query[std::mem::replace(&mut start, end + 1)..end])
 }
 
 /// Whether `query` asks a stale edge to hold the request instead of refusing it.

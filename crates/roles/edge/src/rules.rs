@@ -89,21 +89,18 @@ pub struct StreamLimits {
     pub max_confirmation_age: Duration,
     /// Three target durations (section 6.2.5.2).
     pub hold_timeout: Duration,
-    /// A reload of a text track then gets the playlist as it is. hls.js times a reload out a third later,
-    /// and stops for good if that happens to the video, the audio and the subtitles together.
-    pub text_hold_timeout: Duration,
     /// A viewer requests a delta only while its playlist is under half the skip boundary old
     /// (section 6.3.7). That playlist includes everything that was committed this long ago.
     pub max_delta_base_age: Duration,
     /// The Advance Part Limit (section 6.2.5.2).
     pub advance_part_limit: u32,
-    part_target: Duration,
+    pub part_target: Duration,
     target_duration: Duration,
 }
 
 /// Everything on which the decision about one request depends.
 #[derive(Clone, Copy, Debug)]
-pub struct Situation<'a> {
+pub struct DecisionInputs<'a> {
     pub limits: &'a StreamLimits,
     pub progress: &'a TrackProgress,
     pub has_ended: bool,
@@ -177,9 +174,6 @@ impl From<&StreamDefinition> for StreamLimits {
                 (part_target_us * 5 / 2).clamp(400_000, 700_000),
             ),
             hold_timeout: Duration::from_micros(3 * definition.target_duration_us()),
-            text_hold_timeout: Duration::from_micros(
-                (3 * part_target_us).max(definition.target_duration_us() * 4 / 5) * 3 / 4,
-            ),
             max_delta_base_age: Duration::from_micros(
                 SKIP_BOUNDARY * definition.target_duration_us() / 2,
             ) + MAX_PLAYLIST_LAG,
@@ -216,7 +210,7 @@ impl StreamLimits {
     }
 }
 
-impl Situation<'_> {
+impl DecisionInputs<'_> {
     pub fn decide_playlist(&self, directive: Option<Directive>, needs_barrier: bool) -> Decision {
         if self.has_ended {
             // The playlist is final, but the stream may have been deleted.
@@ -366,7 +360,7 @@ mod tests {
             probe_sent_at: Some(probe_sent_at),
             ..Confirmation::new(running_since)
         };
-        let situation = Situation {
+        let inputs = DecisionInputs {
             limits: &StreamLimits::from(&build_definition(1)),
             progress: &TrackProgress {
                 last_listed: Some(Position::default()),
@@ -378,13 +372,12 @@ mod tests {
             arrived_at,
             now,
         };
-        situation.decide_playlist(Some(Directive::Part(Position::default())), needs_barrier)
+        inputs.decide_playlist(Some(Directive::Part(Position::default())), needs_barrier)
     }
 
     #[test]
     fn key_frame_preempts_at_once_and_later_parts_wait_ever_less() {
         let limits = StreamLimits {
-            text_hold_timeout: Duration::from_millis(1200),
             part_target: Duration::from_millis(400),
             target_duration: Duration::from_millis(1600),
             max_confirmation_age: Duration::ZERO,
@@ -424,7 +417,7 @@ mod tests {
             round_trip: Duration::from_millis(round_trip_ms),
             ..Confirmation::new(started_at)
         });
-        let situation = Situation {
+        let inputs = DecisionInputs {
             limits: &StreamLimits::from(&StreamDefinition {
                 part_target_s,
                 ..build_definition(1)
@@ -439,7 +432,7 @@ mod tests {
             arrived_at: now - Duration::from_secs(2),
             now,
         };
-        situation.decide_playlist(Some(Directive::Segment(msn)), false)
+        inputs.decide_playlist(Some(Directive::Segment(msn)), false)
     }
 
     #[test]

@@ -19,7 +19,7 @@ use crate::{
     audience::Audience,
     environment_builder::EnvironmentBuilder,
     health_meter::HealthMeter,
-    lister::Lister,
+    listing_publisher::ListingPublisher,
     metrics::Metrics,
     player::PlayerFiles,
     sessions::Sessions,
@@ -179,7 +179,7 @@ async fn publish_listings(
     server: &Server<Message>,
     mut receiver: Receiver<Event>,
 ) {
-    let mut lister = Lister::new(shared.relay.clone(), Instant::now());
+    let mut listing_publisher = ListingPublisher::new(shared.relay.clone(), Instant::now());
     let mut events = Vec::new();
     let pairs = shared
         .inboxes
@@ -191,7 +191,7 @@ async fn publish_listings(
         let batch_timeout = MAX_BATCH_TIMEOUT
             .mul_f64(shared.metrics.get_utilization())
             .max(MIN_BATCH_TIMEOUT);
-        let deadline = lister.get_deadline(batch_timeout);
+        let deadline = listing_publisher.get_deadline(batch_timeout);
         tokio::select! {
             count = receiver.recv_many(&mut events, MAX_EVENTS_PER_PASS) => if count == 0 { return },
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into()), if deadline.is_some() => {}
@@ -199,8 +199,8 @@ async fn publish_listings(
         let now = Instant::now();
         events
             .drain(..)
-            .for_each(|event| lister.handle_event(event, now));
-        if let Some(publication) = lister.poll_publication(batch_timeout, now) {
+            .for_each(|event| listing_publisher.handle_event(event, now));
+        if let Some(publication) = listing_publisher.poll_publication(batch_timeout, now) {
             for sender in &senders {
                 sender.send_publication(&publication);
             }

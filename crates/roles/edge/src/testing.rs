@@ -14,17 +14,17 @@ use livetier_http::{
 use livetier_relay::{Event, Relay};
 
 use crate::{
-    lister::Lister,
+    listing_publisher::ListingPublisher,
     worker::{Connection, InboxSender, Message, Shared, Worker},
 };
 
 const BATCH_TIMEOUT: Duration = Duration::from_millis(20);
 
-/// The real lister and one real worker, which the caller drives.
+/// The real listing publisher and one real worker, which the caller drives.
 pub struct ManualEdge {
     /// Whether the next connections use HTTP/1.1.
     pub uses_http1: bool,
-    lister: Lister,
+    listing_publisher: ListingPublisher,
     worker: Worker,
     sender: InboxSender,
     receive_message: Box<dyn FnMut() -> Option<Message>>,
@@ -75,7 +75,7 @@ impl ManualEdge {
         let inbox = shared.inboxes[0].clone();
         Self {
             uses_http1: false,
-            lister: Lister::new(relay, now),
+            listing_publisher: ListingPublisher::new(relay, now),
             worker: Worker::new(0, shared, mailbox.clone(), now),
             sender: InboxSender { inbox, mailbox },
             receive_message: Box::new(receive_message),
@@ -96,7 +96,7 @@ impl ManualEdge {
 
     /// Takes an event of the relay.
     pub fn handle_event(&mut self, event: Event, now: Instant) {
-        self.lister.handle_event(event, now);
+        self.listing_publisher.handle_event(event, now);
     }
 
     /// Sets whether the server refuses to admit further viewers.
@@ -123,7 +123,7 @@ impl ManualEdge {
     /// Does all work that is due, and returns the time of the next.
     pub fn advance_to(&mut self, now: Instant) -> Option<Instant> {
         self.server.now = now;
-        if let Some(publication) = self.lister.poll_publication(BATCH_TIMEOUT, now) {
+        if let Some(publication) = self.listing_publisher.poll_publication(BATCH_TIMEOUT, now) {
             self.sender.send_publication(&publication);
         }
         if self
@@ -137,7 +137,7 @@ impl ManualEdge {
         while let Some(message) = (self.receive_message)() {
             self.worker.handle_message(message, &mut self.server);
         }
-        self.lister
+        self.listing_publisher
             .get_deadline(BATCH_TIMEOUT)
             .into_iter()
             .chain(self.server.timer)
@@ -293,6 +293,8 @@ impl Responder for ManualServer {
 
     fn expedite_response(&mut self, _: RequestId) {}
 
+    fn set_extra_reserve(&mut self, _: RequestId, _: Duration) {}
+
     fn expect_request(&mut self, _: RequestId) {}
 
     fn defer_body(&mut self, _: RequestId) {}
@@ -312,7 +314,7 @@ mod tests {
     use livetier_timeline::{Epoch, Stream};
 
     use super::*;
-    use crate::lister::{Publication, StreamUpdate};
+    use crate::listing_publisher::{Publication, StreamUpdate};
 
     const EPOCH: Epoch = Epoch(1);
 

@@ -51,7 +51,7 @@ pub fn start_rotation(context: &NodeContext) -> Option<Arc<SharedTicketer>> {
 
 /// Erases the secrets of expired tickets from each provider's file, so that no copy brings them back.
 pub fn advance_ticket_keys(config: &Config) -> Result<()> {
-    let providers = BTreeSet::from_iter(config.nodes.iter().flat_map(|node| &node.provider));
+    let providers = BTreeSet::from_iter(config.iter_providers());
     providers.into_iter().try_for_each(|provider| {
         let path = config.ticket_key_path(provider);
         advance_file(&path, SystemTime::now())

@@ -3,6 +3,7 @@
 //! Bytes and order travel apart. The origin that receives a part first syncs its bytes on two
 //! origins (`parts`), and the small command that names them is then committed (`log`).
 
+mod allocator;
 mod clock;
 mod encoders;
 mod host;
@@ -27,13 +28,14 @@ use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
 pub use ingest::FORCE_RECOVERY_PATH;
+use ingest::StreamAdmission;
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
 use livetier_timeline::Checksum;
-use log::{Driver, PositionFile, ReplicatedLog};
+use log::{Driver, LogLimits, PositionFile, ReplicatedLog};
 use metrics::Metrics;
-use parts::{LocalParts, RepairQueue};
+use parts::{LocalParts, RepairQueue, WriteBatcher};
 use peers::Peers;
 use planner::PlannerQueue;
 pub use status::{has_diverged, is_awaiting_peers, needs_forced_recovery};
@@ -44,14 +46,14 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 
 /// Runs an origin until shutdown.
 pub async fn run(context: NodeContext) -> Result<()> {
-    #[cfg(target_env = "gnu")]
-    configure_allocator();
+    allocator::keep_freed_memory();
     let data_dir = context.node().data_dir.clone();
     let host = Arc::new(context.clone());
     let (origin, mut driver) =
         tokio::task::spawn_blocking(|| Origin::open(context, host, Options::default()))
             .await?
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
+    allocator::return_freed_memory();
     let is_copy = log::is_copied_directory(&data_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot read the stamp of data_dir"));
     let is_reported_copy = is_copy.unwrap_or(true) && driver.mark_copied_disk();
@@ -82,6 +84,8 @@ struct Origin {
     host: Arc<dyn Host>,
     log: ReplicatedLog,
     parts: LocalParts,
+    admission: StreamAdmission,
+    batcher: WriteBatcher,
     repairs: RepairQueue,
     peers: Peers,
     metrics: Metrics,
@@ -105,7 +109,6 @@ impl Origin {
             ..store_options
         };
         let store = Store::open(&data_dir.join("parts"), options)?;
-        store.set_log_reserve(disk.get_snapshot_bytes());
         File::open(data_dir)?.sync_all()?;
         let position_file = PositionFile::open(&get_position_path(&context, &*host))
             .inspect_err(|error| {
@@ -114,19 +117,23 @@ impl Origin {
             })
             .ok();
         // The reserve must hold the log, its replacement, and what its entries add to a snapshot.
-        let max_log_bytes = settings
-            .snapshot_log_bytes
-            .min(store.get_base_reserve()? / 4);
+        let limits = LogLimits {
+            configured_bytes: settings.snapshot_log_bytes,
+            max_bytes: store.get_base_reserve()? / 4,
+        };
         let (log, driver) = ReplicatedLog::open(
             peers.local_id,
             host.generate_seed(),
             disk,
             position_file,
-            max_log_bytes,
+            limits,
         )?;
+        store.set_log_reserve(driver.get_snapshot_bytes());
         let origin = Self {
             log,
             parts: LocalParts::new(store),
+            admission: StreamAdmission::default(),
+            batcher: WriteBatcher::default(),
             repairs: RepairQueue::default(),
             peers,
             metrics: Metrics::register(&context),
@@ -154,9 +161,10 @@ impl Origin {
         }
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 7] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 8] {
         [
             peers::stream_messages(self.clone()).boxed(),
+            log::pack_pages(self.clone()).boxed(),
             parts::repair_parts(self.clone()).boxed(),
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),
@@ -213,13 +221,4 @@ fn bind_listener(listener: Option<&Listener>) -> Result<TcpListener> {
     listener
         .context("an origin needs the listeners internal and replication")?
         .bind_socket()
-}
-
-/// Has blocks of 1 MiB or more returned to the kernel when they are freed. By default glibc keeps
-/// them in each thread's arena, which nearly doubles the peak memory under large uploads.
-#[cfg(target_env = "gnu")]
-#[allow(unsafe_code)]
-fn configure_allocator() {
-    // SAFETY: mallopt takes two integers, and changes the setting under the allocator's lock.
-    unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20) };
 }

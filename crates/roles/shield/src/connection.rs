@@ -18,7 +18,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use livetier_relay::read_clock;
-use livetier_wire::{Caller, FetchError, MAX_FETCH_PARTS, Priority, Receipts, RewindPause};
+use livetier_wire::{Caller, FetchError, Priority, Receipts, RewindPause};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -42,7 +42,7 @@ const RATE_DURATION: Duration = Duration::from_millis(320);
 /// After a pause, the caller's link counts as full for this long, which exceeds the interval of key frames.
 const FULL_LINK_DURATION: Duration = Duration::from_secs(10);
 /// Responses take turns by slices of half of the window, or of this.
-const MAX_SLICE_BYTES: usize = 64 << 10;
+pub(crate) const MAX_SLICE_BYTES: usize = 64 << 10;
 /// The fixed CPU time of a slice, as the bytes that take as long to send.
 const SLICE_OVERHEAD_BYTES: u64 = 2 << 10;
 /// A started response that has waited this long sends [`MIN_PROGRESS_BYTES`] ahead of all others. Misses
@@ -131,22 +131,28 @@ impl ConnectionQueue {
     /// turn of the first comes too late.
     pub(crate) async fn start_response(
         self: &Arc<Self>,
-        schedule: &Schedule,
+        schedule: Schedule,
         chunks: Chunks,
     ) -> Option<Chunks> {
         let response = Response {
             queue: self.clone(),
             schedule: schedule.clone(),
-            chunks: join_small_chunks(chunks, schedule.length),
+            chunks,
             unsent: Bytes::new(),
             offset: 0,
         };
-        let mut slices = stream::try_unfold(response, Response::admit_next_slice).boxed();
-        tokio::select! {
+        let first = tokio::select! {
             biased;
-            first = slices.next() => Some(stream::iter(first).chain(slices).boxed()),
-            () = self.wait_for_expiry(schedule, schedule.queue_deadline) => None,
-        }
+            first = response.admit_next_slice() => first,
+            () = self.wait_for_expiry(&schedule, schedule.queue_deadline) => return None,
+        };
+        Some(match first {
+            Ok(Some((slice, response))) if response.offset != schedule.length => {
+                let rest = stream::try_unfold(response, Response::admit_next_slice);
+                stream::iter([Ok(slice)]).chain(rest).boxed()
+            }
+            first => stream::iter(first.map(|first| Some(first?.0)).transpose()).boxed(),
+        })
     }
 
     fn get_window(&self) -> u64 {
@@ -264,16 +270,4 @@ async fn apply_pauses(pause: RewindPause, gate: Arc<Gate>) {
         }
         gate.set_request_limit(None);
     }
-}
-
-/// Joins the chunks that are ready together, if all `length` bytes fit in one slice.
-fn join_small_chunks(chunks: Chunks, length: u64) -> Chunks {
-    if length > MAX_SLICE_BYTES as u64 {
-        return chunks;
-    }
-    let groups = chunks.try_ready_chunks(MAX_FETCH_PARTS.into());
-    groups
-        .map_ok(|chunks| chunks.concat().into())
-        .map_err(|error| error.1)
-        .boxed()
 }

@@ -28,6 +28,7 @@ use tokio::{
 };
 
 const MAX_UNWRITTEN_BYTES: usize = 256 << 20;
+const MAX_PARTS_PER_WRITE: usize = 32;
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slower read, without its wait in the queue, leaves too little of a viewer's 1 s.
@@ -185,20 +186,21 @@ impl DiskCache {
         }
     }
 
-    fn write_queued_part(&self, checksum: Checksum) {
-        let Some(bytes) = self.get_unwritten_part(checksum) else {
-            return;
-        };
+    fn write_queued_parts(&self, checksums: &[Checksum]) {
+        let find_part = |&checksum| Some((checksum, self.get_unwritten_part(checksum)?));
+        let parts: Vec<_> = checksums.iter().filter_map(find_part).collect();
         let result = self
             .open_store()
-            .and_then(|store| store.put(checksum, &bytes).map(|()| store.get_usage()));
-        self.unwritten_parts.lock().remove(&checksum);
+            .and_then(|store| store.put_all(&parts).map(|()| store.get_usage()));
+        for checksum in checksums {
+            self.unwritten_parts.lock().remove(checksum);
+        }
         match result {
             Ok(usage) => {
                 self.stored_bytes.set(usage.disk_bytes as i64);
                 *self.last_write_error.lock() = None;
             }
-            Err(error) => self.record_write_error(error.to_string()),
+            Err(error) => self.record_write_error(error.to_string(), parts.len()),
         }
     }
 
@@ -206,8 +208,8 @@ impl DiskCache {
         Some(self.unwritten_parts.lock().get(&checksum)?.0.clone())
     }
 
-    fn record_write_error(&self, error: String) {
-        self.errors.inc();
+    fn record_write_error(&self, error: String, part_count: usize) {
+        self.errors.inc_by(part_count as u64);
         if self
             .last_write_error
             .lock()
@@ -330,9 +332,8 @@ impl PartDisk for DiskCache {
                     let _ = self.write_queue.send(header.checksum);
                 }
             }
-            Err(_) => {
-                self.record_write_error(format!("the disk is {MAX_UNWRITTEN_BYTES} bytes behind"))
-            }
+            Err(_) => self
+                .record_write_error(format!("the disk is {MAX_UNWRITTEN_BYTES} bytes behind"), 1),
         }
     }
 }
@@ -341,10 +342,14 @@ fn run_writer(cache: &Weak<DiskCache>, mut queued_checksums: mpsc::UnboundedRece
     if let Some(cache) = cache.upgrade()
         && let Err(error) = cache.open_store()
     {
-        cache.record_write_error(error.to_string());
+        cache.record_write_error(error.to_string(), 1);
     }
-    while let Some((checksum, cache)) = queued_checksums.blocking_recv().zip(cache.upgrade()) {
-        cache.write_queued_part(checksum);
+    let mut batch = Vec::new();
+    while queued_checksums.blocking_recv_many(&mut batch, MAX_PARTS_PER_WRITE) > 0
+        && let Some(cache) = cache.upgrade()
+    {
+        cache.write_queued_parts(&batch);
+        batch.clear();
     }
 }
 

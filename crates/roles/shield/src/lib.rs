@@ -9,6 +9,8 @@ mod misses;
 mod schedule;
 mod source;
 
+use std::thread::available_parallelism;
+
 use anyhow::Context;
 pub use disk::DiskCache;
 use livetier_node::NodeContext;
@@ -17,6 +19,10 @@ use livetier_wire::Server;
 pub use source::Shield;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
+
+/// A large machine keeps these free of rewinds, for live parts and the relay.
+const LIVE_CPU_COUNT: usize = 2;
+const MAX_REWIND_THREADS: usize = 16;
 
 /// Runs a shield until shutdown.
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
@@ -46,14 +52,25 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     ]
     .map(AbortOnDropHandle::new);
     let server = Server::new(shield, context.shutdown_token().clone());
+    let status_server = server.clone();
+    context
+        .add_status_source(move |status| status.pool_members = status_server.list_pool_members());
     server.serve_listener(listener, context.tls().clone()).await;
     Ok(())
 }
 
 /// The threads last until the process exits. They lock the cache, so their priority is not lowered.
 fn start_rewind_runtime() -> std::io::Result<Handle> {
+    let spare_cpu_count = available_parallelism()?
+        .get()
+        .saturating_sub(LIVE_CPU_COUNT);
+    let min_thread_count = Handle::current().metrics().num_workers();
     let runtime = Builder::new_multi_thread()
-        .worker_threads(Handle::current().metrics().num_workers())
+        .worker_threads(
+            spare_cpu_count
+                .min(MAX_REWIND_THREADS)
+                .max(min_thread_count),
+        )
         .thread_name("rewind")
         .enable_time()
         .build()?;

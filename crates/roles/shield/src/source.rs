@@ -14,7 +14,8 @@ use livetier_relay::{
 use livetier_timeline::{Checksum, Part, PartKey, Timeline};
 use livetier_wire::{
     AppliedPrefix, Backlog, Caller, CallerRole, ClusterId, Commit, ConnectionMap, FetchError,
-    FetchRequest, HistoryRequest, PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
+    FetchRequest, HistoryRequest, PartBody, PartHeader, Priority, ProbeError, Source, Tier,
+    wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
@@ -24,7 +25,7 @@ use tokio::{
 
 use crate::{
     DiskCache,
-    connection::{ConnectionQueue, MAX_WINDOW_BYTES},
+    connection::{Chunks, ConnectionQueue, MAX_SLICE_BYTES, MAX_WINDOW_BYTES},
     lateness::LatenessMeter,
     misses::MissQueues,
     schedule::{MIN_QUEUE_DELAY, Schedule},
@@ -39,6 +40,10 @@ const HELD_START_TIMEOUT: Duration = Duration::from_millis(1350);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(150);
 /// An upstream fetch that began later than this before the end of its request's wait would often be too late.
 const FETCH_ALLOWANCE: Duration = Duration::from_millis(200);
+/// Copying a response of this length takes less CPU time than a wait in a queue.
+const SMALL_RESPONSE_BYTES: u64 = 16 << 10;
+/// The parts of such a response arrive together, and are sent as one slice if they do within this time.
+const MAX_JOIN_DELAY: Duration = Duration::from_millis(10);
 /// Stands for a part whose record is not loaded, in the queues only.
 const ASSUMED_PART: Part = Part {
     duration_us: 333_333,
@@ -141,13 +146,12 @@ impl Shield {
         } else {
             parts
         };
-        let schedule = Schedule::new(
-            caller,
-            request,
-            sizes,
-            read_clock(),
-            self.lateness.estimate_refusal_delay(),
-        );
+        // Without a backlog, a late timer was a pause of the host, and says nothing about this request.
+        let refusal_delay = match self.queued_bytes.get() as u64 > MAX_WINDOW_BYTES {
+            true => self.lateness.estimate_refusal_delay(),
+            false => Duration::ZERO,
+        };
+        let schedule = Schedule::new(caller, request, sizes, read_clock(), refusal_delay);
         self.queued_bytes.inc_by(schedule.length as i64);
         let _queued_bytes = QueuedBytes(&self.queued_bytes, schedule.length as i64);
         let connection =
@@ -155,20 +159,23 @@ impl Shield {
         // A thin part costs the disk as much as any other, so only the connection promotes it.
         let mut connection_schedule = schedule.clone();
         connection.promote_thin_request(&mut connection_schedule);
-        // This comes first, so that a refusal costs little.
         let deadline_for_miss = schedule.queue_deadline - FETCH_ALLOWANCE;
-        let turn_deadline = match self.relay.find_fill(request.key) {
-            Some(_) => schedule.queue_deadline,
-            None => deadline_for_miss,
-        };
-        if !connection
-            .wait_for_turn(&connection_schedule, turn_deadline)
-            .await
-        {
-            return Err(FetchError::OVERLOADED);
+        let mut missing_parts = self.list_missing_parts(request.key, sizes);
+        // This comes first, so that a refusal costs little. A small hit costs less than the wait.
+        if !missing_parts.is_empty() || schedule.length > SMALL_RESPONSE_BYTES {
+            let turn_deadline = match missing_parts.is_empty() {
+                true => schedule.queue_deadline,
+                false => deadline_for_miss,
+            };
+            if !connection
+                .wait_for_turn(&connection_schedule, turn_deadline)
+                .await
+            {
+                return Err(FetchError::OVERLOADED);
+            }
+            missing_parts = self.list_missing_parts(request.key, sizes);
         }
         let mut permit = None;
-        let missing_parts = self.list_missing_parts(request.key, sizes);
         if !missing_parts.is_empty() {
             let is_on_disk = missing_parts.iter().all(|part| self.is_on_disk(part));
             let acquired = (self.misses).acquire_permit(
@@ -193,22 +200,24 @@ impl Shield {
                     .max(read_clock() + MIN_QUEUE_DELAY)
                     .min(deadline)
             });
-        let mut body = open_fills(fills, deadline).await?;
-        body.following_headers = sizes[1..].iter().map(Into::into).collect();
-        let chunks = connection
-            .start_response(&connection_schedule, body.chunks)
-            .await;
-        body.chunks = chunks.ok_or(FetchError::OVERLOADED)?;
-        Ok(body)
+        let header = wait_for_header(&fills[0], deadline).await?;
+        if schedule.length <= SMALL_RESPONSE_BYTES {
+            let _ = timeout(MAX_JOIN_DELAY, fills[fills.len() - 1].wait_for_result()).await;
+        }
+        let chunks = read_joined_fills(fills, schedule.length);
+        let chunks = connection.start_response(connection_schedule, chunks).await;
+        Ok(PartBody {
+            header,
+            following_headers: sizes[1..].iter().map(Into::into).collect(),
+            chunks: chunks.ok_or(FetchError::OVERLOADED)?,
+        })
     }
 
     /// Returns those of `parts`, which begin at `key`, that are neither in memory nor in flight.
     fn list_missing_parts(&self, key: PartKey, parts: &[Part]) -> Vec<Part> {
-        let is_missing = |index| self.relay.find_fill(PartKey { index, ..key }).is_none();
-        let parts = (key.index..).zip(parts);
-        parts
-            .filter_map(|(index, part)| is_missing(index).then_some(*part))
-            .collect()
+        let indices = self.relay.list_missing_indices(key, parts.len());
+        let find_part = |index| parts[(index - key.index) as usize];
+        indices.into_iter().map(find_part).collect()
     }
 
     fn has_origin(&self) -> bool {
@@ -258,11 +267,19 @@ impl Shield {
         caller: &Caller,
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
-        let deadline = tokio::select! {
-            biased;
-            result = self.wait_for_commit(caller, request.key) => result?,
-            () = self.wait_for_first_bytes(request.key) => read_clock() + START_TIMEOUT,
+        let find_parts = || {
+            let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
+            parts.unwrap_or_default()
         };
+        let (mut parts, mut deadline) = (find_parts(), read_clock() + START_TIMEOUT);
+        if parts.is_empty() {
+            deadline = tokio::select! {
+                biased;
+                result = self.wait_for_commit(caller, request.key) => result?,
+                () = self.wait_for_first_bytes(request.key) => read_clock() + START_TIMEOUT,
+            };
+            parts = find_parts();
+        }
         // A shield with an origin never sets `lacks_origin` itself, so fetches still form no cycle.
         let requester = match request.lacks_origin && self.has_origin() {
             true => Requester::Downstream,
@@ -284,10 +301,12 @@ impl Shield {
         }
         let mut body = if request.priority == Priority::Live {
             let fills = (self.relay).get_parts(request.key, 1, request.priority, requester, None);
-            open_fills(fills, deadline).await?
+            PartBody {
+                header: wait_for_header(&fills[0], deadline).await?,
+                following_headers: Vec::new(),
+                chunks: read_fills(fills),
+            }
         } else {
-            let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
-            let parts = parts.unwrap_or_default();
             self.open_queued_body(caller, request, requester, &parts, deadline)
                 .await?
         };
@@ -368,19 +387,35 @@ impl Source for Shield {
     }
 }
 
-/// Waits until `deadline` for the first bytes of `fills`, and returns all of their bytes in order.
-async fn open_fills(fills: Vec<Arc<Fill>>, deadline: Instant) -> Result<PartBody, FetchError> {
-    timeout_at(deadline.into(), fills[0].create_reader().read_chunk())
+/// Waits until `deadline` for the first bytes of `fill`.
+async fn wait_for_header(fill: &Arc<Fill>, deadline: Instant) -> Result<PartHeader, FetchError> {
+    timeout_at(deadline.into(), fill.create_reader().read_chunk())
         .await
         .or(Err(FetchError::UNAVAILABLE))?
         .map_err(convert_error)?;
-    Ok(PartBody {
-        header: fills[0].get_header().ok_or(FetchError::UNAVAILABLE)?,
-        following_headers: Vec::new(),
-        chunks: (stream::iter(fills).flat_map(|fill| fill.create_reader()))
-            .map_err(convert_error)
-            .boxed(),
-    })
+    fill.get_header().ok_or(FetchError::UNAVAILABLE)
+}
+
+/// Returns the bytes of `fills` in order.
+fn read_fills(fills: Vec<Arc<Fill>>) -> Chunks {
+    (stream::iter(fills).flat_map(|fill| fill.create_reader()))
+        .map_err(convert_error)
+        .boxed()
+}
+
+/// Like [`read_fills`], and joins the chunks that are ready together if all `length` bytes fit in one slice.
+fn read_joined_fills(fills: Vec<Arc<Fill>>, length: u64) -> Chunks {
+    if length > MAX_SLICE_BYTES as u64 {
+        return read_fills(fills);
+    }
+    if let Some(bytes) = Fill::join_complete_fills(&fills, length as usize) {
+        return stream::iter([Ok(bytes)]).boxed();
+    }
+    let fill_count = fills.len();
+    (read_fills(fills).try_ready_chunks(fill_count))
+        .map_ok(|chunks| chunks.concat().into())
+        .map_err(|error| error.1)
+        .boxed()
 }
 
 fn select_freshness(state: &RelayState, caller: &Caller) -> Freshness {

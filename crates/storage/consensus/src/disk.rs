@@ -1,6 +1,7 @@
 //! The files of one replica.
 
 use std::{
+    collections::{BTreeMap, VecDeque},
     fs::{self, File, Metadata},
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
@@ -14,7 +15,11 @@ use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 use serde::Serialize;
 
-use crate::{LogId, LogWrite, Snapshot, format::is_log_equivalent};
+use crate::{
+    LogId, LogWrite, Snapshot,
+    format::is_log_equivalent,
+    page_files::{FileNumber, PageCatalog, PageManifest},
+};
 
 /// The format versions that can be read, newest first. A file's version is in its name, where no
 /// corrupt block can change it. An older file is converted when it is read, and deleted once the
@@ -22,6 +27,7 @@ use crate::{LogId, LogWrite, Snapshot, format::is_log_equivalent};
 const VERSIONS: [u8; 3] = [3, 2, 1];
 const LOG: &str = "log";
 const SNAPSHOT: &str = "snapshot";
+const PAGES_PREFIX: &str = "pages-";
 const COMMIT: &str = "commit";
 const EXCLUSIONS: &str = "exclusions";
 /// When another program fills the disk, the log still has room for this much: about 20 minutes of
@@ -37,7 +43,17 @@ pub struct Disk {
     /// What this process last read or wrote. `None` if it is unknown, or there is no such file.
     log_stamp: Mutex<Option<FileStamp>>,
     snapshot_stamp: Mutex<Option<FileStamp>>,
+    /// Those of the snapshot's page files. Each write of the log checks the first, and moves it back.
+    page_stamps: Mutex<VecDeque<(FileNumber, FileStamp)>>,
+    /// Locked while a snapshot is read or written.
+    pages: Mutex<StoredPages>,
     is_snapshot_lost: AtomicBool,
+}
+
+#[derive(Debug, Default)]
+struct StoredPages {
+    catalog: PageCatalog,
+    stamps: BTreeMap<FileNumber, FileStamp>,
 }
 
 /// Changes when another program replaces or truncates a file.
@@ -74,6 +90,8 @@ impl Disk {
             directory,
             log_stamp: Mutex::default(),
             snapshot_stamp: Mutex::default(),
+            page_stamps: Mutex::default(),
+            pages: Mutex::default(),
             is_snapshot_lost: AtomicBool::new(false),
         };
         *disk.snapshot_stamp.lock() = disk.read_stamp(SNAPSHOT)?;
@@ -90,7 +108,7 @@ impl Disk {
         let Some(encoded) = self.read_converted(SNAPSHOT)? else {
             return Ok(None);
         };
-        let snapshot = Snapshot::decode(&encoded);
+        let snapshot = self.decode_snapshot(&encoded)?;
         if snapshot.is_none() {
             tracing::warn!("the snapshot is corrupt, and will be replaced from a peer");
         }
@@ -137,29 +155,99 @@ impl Disk {
             self.is_snapshot_lost.store(true, Ordering::Relaxed);
             return Err(create_modification_error(SNAPSHOT));
         }
+        let mut stamps = self.page_stamps.lock();
+        if let Some(&(number, stamp)) = stamps.front() {
+            if self.read_stamp(&format_page_stem(number))? != Some(stamp) {
+                self.is_snapshot_lost.store(true, Ordering::Relaxed);
+                return Err(create_modification_error(&format_page_stem(number)));
+            }
+            stamps.rotate_left(1);
+        }
         Ok(())
     }
 
-    /// Replaces the snapshot atomically and durably.
+    /// Replaces the snapshot atomically and durably. It writes only the pages that are not stored.
     pub fn write_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
-        let (encoded, space) = (snapshot.encode(), rustix::fs::fstatvfs(&self.directory)?);
+        let StoredPages { catalog, stamps } = &mut *self.pages.lock();
+        let files = catalog.plan_files(&snapshot.pages, |number| {
+            let stamp = self.read_stamp(&format_page_stem(number));
+            stamp.is_ok_and(|stamp| stamp.is_some() && stamp.as_ref() == stamps.get(&number))
+        });
+        let mut encoded = snapshot.encode_without_pages();
+        let page_bytes: usize = files.iter().map(|file| file.count_bytes()).sum();
+        let space = rustix::fs::fstatvfs(&self.directory)?;
         // An attempt would take the last free blocks, and make writes of the log fail meanwhile.
-        if space.f_bavail * space.f_frsize < encoded.len() as u64 {
+        if space.f_bavail * space.f_frsize < (encoded.len() + page_bytes) as u64 {
             return Err(ErrorKind::StorageFull.into());
         }
+        for file in files {
+            let (number, stamp) = (file.compute_number(), Mutex::default());
+            self.replace_file(&format_page_stem(number), &stamp, &file.encode())?;
+            stamps.extend(stamp.into_inner().map(|stamp| (number, stamp)));
+            catalog.add_file(&file);
+        }
+        let manifest = catalog.create_manifest(&snapshot.pages);
+        if !snapshot.pages.is_empty() {
+            encode_frame(&manifest, &mut encoded);
+        }
         self.replace_file(SNAPSHOT, &self.snapshot_stamp, &encoded)?;
+        stamps.retain(|number, _| manifest.files.binary_search(number).is_ok());
+        *self.page_stamps.lock() = stamps.clone().into_iter().collect();
         self.is_snapshot_lost.store(false, Ordering::Relaxed);
+        if let Err(error) = self.remove_page_files(stamps) {
+            tracing::warn!(%error, "cannot remove the page files of an earlier snapshot");
+        }
         Ok(())
     }
 
-    /// The size of the snapshot file. The next one is written beside it, and needs as much space.
+    /// The size of the snapshot's files. The next one is written beside them, and can need as much space.
     pub fn get_snapshot_bytes(&self) -> u64 {
-        self.snapshot_stamp.lock().map_or(0, |stamp| stamp.length)
+        let page_bytes: u64 = self
+            .page_stamps
+            .lock()
+            .iter()
+            .map(|(_, stamp)| stamp.length)
+            .sum();
+        page_bytes + self.snapshot_stamp.lock().map_or(0, |stamp| stamp.length)
     }
 
     /// Whether [`Self::write_log`] fails until the next [`Self::write_snapshot`].
     pub fn is_snapshot_lost(&self) -> bool {
         self.is_snapshot_lost.load(Ordering::Relaxed)
+    }
+
+    fn decode_snapshot(&self, mut encoded: &[u8]) -> io::Result<Option<Snapshot>> {
+        let (snapshot, manifest) = match Snapshot::decode_without_pages(&mut encoded) {
+            Some((snapshot, 1..)) => (snapshot, decode_frame(&mut encoded)),
+            decoded => return Ok(decoded.map(|(snapshot, _)| snapshot)),
+        };
+        let Some(manifest): Option<PageManifest> = manifest else {
+            return Ok(None);
+        };
+        let mut stored = StoredPages::default();
+        let pages = stored.catalog.load_pages(&manifest, |number| {
+            let stem = format_page_stem(number);
+            stored
+                .stamps
+                .extend(self.read_stamp(&stem)?.map(|stamp| (number, stamp)));
+            ignore_absence(fs::read(self.get_path(&stem)))
+        })?;
+        Ok(pages.map(|pages| {
+            *self.page_stamps.lock() = stored.stamps.clone().into_iter().collect();
+            *self.pages.lock() = stored;
+            Snapshot { pages, ..snapshot }
+        }))
+    }
+
+    /// Removes the page files that are not `used`. A later snapshot removes those that remain.
+    fn remove_page_files(&self, used: &BTreeMap<FileNumber, FileStamp>) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if parse_page_name(&name).is_some_and(|number| !used.contains_key(&number)) {
+                fs::remove_file(self.path.join(name))?;
+            }
+        }
+        Ok(())
     }
 
     fn overwrite_frame(
@@ -294,6 +382,20 @@ fn preallocate_blocks(file: &File, length: u64) -> io::Result<()> {
     Ok(())
 }
 
+fn format_page_stem(number: FileNumber) -> String {
+    format!("{PAGES_PREFIX}{number:020}")
+}
+
+fn parse_page_name(name: &str) -> Option<FileNumber> {
+    let number = name
+        .strip_prefix(PAGES_PREFIX)?
+        .split('.')
+        .next()?
+        .parse()
+        .ok()?;
+    (name == format_name(&format_page_stem(number), VERSIONS[0])).then_some(number)
+}
+
 fn format_name(stem: &str, version: u8) -> String {
     format!("{stem}.v{version}")
 }
@@ -374,6 +476,7 @@ mod tests {
         let create_snapshot = |state: &'static str| Snapshot {
             last: LogId::default(),
             state: state.into(),
+            pages: Vec::new(),
             branches: Vec::new(),
         };
         let create_entry = |payload: &'static str| Entry {
@@ -431,6 +534,73 @@ mod tests {
                 disk.write_log(&append).unwrap_err();
                 assert_eq!(disk.is_snapshot_lost(), name == "snapshot.v3");
             }
+        }
+    }
+
+    fn create_paged_snapshot(seeds: impl IntoIterator<Item = u8>) -> Snapshot {
+        let create_page = |seed| {
+            let (id, bytes) = ([seed; 16], vec![seed; 1000].into());
+            std::sync::Arc::new(livetier_encoding::Blob { id, bytes })
+        };
+        Snapshot {
+            pages: seeds.into_iter().map(create_page).collect(),
+            ..Snapshot::default()
+        }
+    }
+
+    /// Returns the path and the inode of each page file, and how many pages it has, fewest first.
+    fn list_page_files(directory: &Path) -> Vec<(u64, PathBuf, u64)> {
+        let names = list_names(directory).into_iter();
+        let paths =
+            (names.filter(|name| name.starts_with(PAGES_PREFIX))).map(|name| directory.join(name));
+        let mut files = Vec::from_iter(paths.map(|path| {
+            let metadata = fs::metadata(&path).unwrap();
+            (metadata.len() / 1000, path, metadata.ino())
+        }));
+        files.sort();
+        files
+    }
+
+    #[test]
+    fn page_is_written_once_and_moves_only_from_a_sparse_file() {
+        let (directory, mut previous_files) = (tempfile::tempdir().unwrap(), Vec::new());
+        for (seeds, page_counts, kept_count) in [
+            (0..10, &[10][..], 0),
+            (5..12, &[2, 10], 1),
+            (6..13, &[2, 5], 1),
+            (0..0, &[], 0),
+        ] {
+            let snapshot = create_paged_snapshot(seeds.clone().chain(seeds));
+            let disk = Disk::open(directory.path()).unwrap();
+            disk.read_snapshot().unwrap();
+            disk.write_snapshot(&snapshot).unwrap();
+            assert_eq!(disk.read_snapshot().unwrap(), Some(snapshot));
+            let files = list_page_files(directory.path());
+            assert!(files.iter().map(|(count, ..)| count).eq(page_counts));
+            let kept_files = files.iter().filter(|file| previous_files.contains(*file));
+            assert_eq!(kept_files.count(), kept_count);
+            previous_files = files;
+        }
+    }
+
+    #[test]
+    fn changed_page_file_invalidates_the_snapshot_until_it_is_written_again() {
+        let changes: [fn(&Path); 3] = [
+            |path| fs::remove_file(path).unwrap(),
+            |path| fs::write(path, "").unwrap(),
+            |path| fs::write(path, &fs::read(path).unwrap()[..1032]).unwrap(),
+        ];
+        let (directory, snapshot) = (tempfile::tempdir().unwrap(), create_paged_snapshot(0..3));
+        let disk = Disk::open(directory.path()).unwrap();
+        for change_file in changes {
+            disk.write_snapshot(&snapshot).unwrap();
+            disk.write_log(&LogWrite::Replace(b"base".into())).unwrap();
+            assert_eq!(disk.read_snapshot().unwrap().as_ref(), Some(&snapshot));
+            change_file(&list_page_files(directory.path())[0].1);
+            disk.write_log(&LogWrite::Append(b"entry".into()))
+                .unwrap_err();
+            assert!(disk.is_snapshot_lost());
+            assert_eq!(disk.read_snapshot().unwrap(), None);
         }
     }
 

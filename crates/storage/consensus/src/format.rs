@@ -1,37 +1,110 @@
 //! The encoding of the log file and of snapshots. Both consist of checksummed frames.
 
+use std::{
+    collections::{HashMap, HashSet},
+    iter,
+    sync::Arc,
+};
+
 use bytes::Bytes;
-use livetier_encoding::{append_frame, decode_frame, encode_frame, take_frame};
+use livetier_encoding::{
+    Blob, BlobId, append_frame, decode_frame, encode_frame, is_default, take_frame,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Branch, Entry, LogId, log::Log};
 
+/// The pages that [`Snapshot::encode_chunks`] puts in one chunk.
+const CHUNK_PAGES: usize = 32;
+
 /// The state machine after all entries up to `last`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Snapshot {
     pub last: LogId,
-    /// Has a frame of its own, because an encoded byte string ends at 4 GiB.
-    #[serde(skip)]
     pub state: Bytes,
+    /// The parts of the state that later snapshots are likely to share.
+    pub pages: Vec<Arc<Blob>>,
     /// Those of all entries up to `last`.
-    #[serde(default)]
     pub branches: Vec<Branch>,
 }
 
+/// The first frame of a snapshot. The state has its own, because an encoded byte string ends at 4 GiB.
+#[derive(Serialize, Deserialize)]
+struct SnapshotHeader {
+    last: LogId,
+    #[serde(default)]
+    branches: Vec<Branch>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    page_count: usize,
+}
+
 impl Snapshot {
-    /// Returns the form in which snapshots are stored and sent.
+    /// Returns the whole snapshot as one byte string.
     pub fn encode(&self) -> Vec<u8> {
+        Vec::from_iter(self.encode_chunks(HashSet::new())).concat()
+    }
+
+    /// Like [`Self::encode`], but has only the identifiers of the pages in `omitted_ids`.
+    pub fn encode_chunks(
+        &self,
+        omitted_ids: HashSet<BlobId>,
+    ) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let chunks = Vec::from_iter(self.pages.chunks(CHUNK_PAGES).map(<[_]>::to_vec));
+        let encode_pages = move |pages: Vec<Arc<Blob>>| {
+            let mut encoded = Vec::new();
+            for page in pages {
+                match omitted_ids.contains(&page.id) {
+                    true => append_frame(&page.id, &mut encoded),
+                    false => page.append_frame(&mut encoded),
+                }
+            }
+            encoded
+        };
+        iter::once(self.encode_without_pages()).chain(chunks.into_iter().map(encode_pages))
+    }
+
+    /// Returns `None` if `encoded` is truncated or corrupt.
+    pub fn decode(encoded: &[u8]) -> Option<Self> {
+        Self::decode_with_pages(encoded, &[])
+    }
+
+    /// Like [`Self::decode`], and takes the omitted pages from `known_pages`.
+    pub fn decode_with_pages(mut encoded: &[u8], known_pages: &[Arc<Blob>]) -> Option<Self> {
+        let known_pages =
+            HashMap::<_, _>::from_iter(known_pages.iter().map(|page| (page.id, page)));
+        let (mut snapshot, page_count) = Self::decode_without_pages(&mut encoded)?;
+        for _ in 0..page_count {
+            let page = Blob::take_frame(&mut encoded)?;
+            snapshot.pages.push(match page.bytes.is_empty() {
+                true => Arc::clone(known_pages.get(&page.id)?),
+                false => Arc::new(page),
+            });
+        }
+        Some(snapshot)
+    }
+
+    pub(crate) fn encode_without_pages(&self) -> Vec<u8> {
+        let header = SnapshotHeader {
+            last: self.last,
+            branches: self.branches.clone(),
+            page_count: self.pages.len(),
+        };
         let mut encoded = Vec::new();
-        encode_frame(self, &mut encoded);
+        encode_frame(&header, &mut encoded);
         append_frame(&self.state, &mut encoded);
         encoded
     }
 
-    /// Returns `None` if `encoded` is truncated or corrupt.
-    pub fn decode(mut encoded: &[u8]) -> Option<Self> {
-        let mut snapshot: Self = decode_frame(&mut encoded)?;
-        snapshot.state = Bytes::copy_from_slice(take_frame(&mut encoded)?);
-        Some(snapshot)
+    /// Advances `input`. Also returns the number of pages.
+    pub(crate) fn decode_without_pages(input: &mut &[u8]) -> Option<(Self, usize)> {
+        let header: SnapshotHeader = decode_frame(input)?;
+        let snapshot = Self {
+            last: header.last,
+            state: Bytes::copy_from_slice(take_frame(input)?),
+            pages: Vec::new(),
+            branches: header.branches,
+        };
+        Some((snapshot, header.page_count))
     }
 }
 
@@ -127,7 +200,11 @@ mod tests {
 
         #[test]
         fn corrupt_snapshot_is_rejected(state: Vec<u8>, offset: Index, mask in 1..=u8::MAX) {
-            let snapshot = Snapshot { last: LogId { term: 2, index: 9 }, state: state.into(), branches: Vec::new() };
+            let pages = Vec::from([1, 2].map(|seed| Arc::new(Blob { id: [seed; 16], bytes: vec![seed; 9].into() })));
+            let snapshot = Snapshot { last: LogId { term: 2, index: 9 }, state: state.into(), pages, branches: Vec::new() };
+            let partial = Vec::from_iter(snapshot.encode_chunks([[1; 16]].into())).concat();
+            prop_assert_eq!(Snapshot::decode(&partial), None);
+            prop_assert_eq!(Snapshot::decode_with_pages(&partial, &snapshot.pages[..1]), Some(snapshot.clone()));
             let mut encoded = snapshot.encode();
             prop_assert_eq!(Snapshot::decode(&encoded), Some(snapshot));
             *offset.get_mut(&mut encoded) ^= mask;

@@ -22,6 +22,7 @@ mod history;
 mod links;
 mod log;
 mod message;
+mod page_files;
 mod persistence;
 mod position;
 mod replica;

@@ -95,7 +95,7 @@ pub(crate) enum Message {
         attempt: u64,
         next_index: u64,
     },
-    Proposal(Bytes),
+    Proposals(Vec<Bytes>),
     ReadRequest {
         process_id: u64,
         read_id: u64,
@@ -170,9 +170,6 @@ pub(crate) struct Append {
     /// An entry of this term that the leader has synced, or 0. A follower that syncs it too
     /// completes a quorum.
     pub synced_index: u64,
-    /// The follower may commit up to this index on its own stored quorum index. It equals
-    /// `synced_index` while a peer is distant.
-    pub early_commit_index: u64,
     /// The leader's latest read.
     pub read_id: u64,
 }
@@ -187,6 +184,4 @@ pub(crate) struct Acceptance {
     /// The part of that prefix that the follower's stored quorum index covers.
     pub quorum_index: u64,
     pub read_id: u64,
-    /// The `early_commit_index` of the first append that had `read_id`.
-    pub read_index: u64,
 }

@@ -5,9 +5,11 @@
 //! variant is an error, because a reader that skipped a command or a record would hold another
 //! timeline than its peers.
 
+mod blob;
 mod frame;
 pub mod protocol;
 
+pub use blob::{Blob, BlobId};
 pub use frame::{append_frame, decode_frame, encode_frame, take_frame};
 pub use rmp_serde::decode::Error as DecodeError;
 use serde::{Serialize, de::DeserializeOwned};

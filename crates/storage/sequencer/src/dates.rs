@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use livetier_timeline::{Segment, SegmentHeader, TrackId, TrackKind};
+use livetier_timeline::{DEAD_TRACK_GAP_COUNT, Segment, SegmentHeader, TrackId, TrackKind};
 
 use crate::{
     PartUpload,
@@ -12,7 +12,42 @@ use crate::{
 /// The years 1970 to 8999.
 pub(crate) const DATE_RANGE_US: Range<i64> = 0..221_845_392_000_000_000;
 
+/// A browser plays across a hole of two frames, which this is at 80 frames a second.
+const MAX_PLAYABLE_HOLE_US: i64 = 25_000;
+/// Players keep the audio of up to 0.1 s before a period, and a browser plays across two audio frames.
+const MIN_AUDIO_HOLE_US: i64 = 250_000;
+
 impl StreamEditor<'_> {
+    /// Returns the date of a new period whose media has `date_us`.
+    ///
+    /// A period never precedes earlier media, whatever the writer's or the origin's clock says. Nor does
+    /// it leave a hole in the video alone: Chromium would play the audio across that, and then stop for
+    /// good at a buffered position, from which no player seeks. See `journal/bugs/v30-hole-in-video-only.md`.
+    pub fn raise_period_date(&self, date_us: i64) -> i64 {
+        let date_us = date_us.max(self.state.get_end_date(self.stream()).unwrap_or(i64::MIN));
+        let find_media_end = |kind| {
+            let tracks = self.stream().definition.track_ids();
+            let ends_us =
+                (tracks.filter(|&track| self.get_kind(track) == kind)).filter_map(|track| {
+                    let segments = self.get_track(track).segments().iter().rev();
+                    let mut recent = segments.take(DEAD_TRACK_GAP_COUNT as usize + 1);
+                    recent
+                        .find(|segment| !segment.is_gap())
+                        .map(Segment::end_date_us)
+                });
+            ends_us.max()
+        };
+        match (
+            find_media_end(TrackKind::Video),
+            find_media_end(TrackKind::Audio),
+        ) {
+            (Some(video_us), Some(audio_us)) if date_us - video_us > MAX_PLAYABLE_HOLE_US => {
+                date_us.max(audio_us + MIN_AUDIO_HOLE_US)
+            }
+            _ => date_us,
+        }
+    }
+
     /// Returns the current period, or begins one at `upload`.
     pub fn resolve_period(&mut self, upload: &PartUpload) -> Period {
         let is_pending = std::mem::take(&mut self.state.discontinuity_pending);
@@ -21,9 +56,7 @@ impl StreamEditor<'_> {
             Some(period) => period.discontinuity_sequence + 1,
             None => 0,
         };
-        // A period never precedes earlier media, whatever the writer's or the origin's clock says.
-        let end_date_us = self.state.get_end_date(self.stream()).unwrap_or(i64::MIN);
-        let date_us = end_date_us.max(upload.date_us.unwrap_or(upload.received_at_us));
+        let date_us = self.raise_period_date(upload.date_us.unwrap_or(upload.received_at_us));
         *self.state.period.insert(Period {
             first_msn: upload.position.msn,
             date_us,

@@ -30,7 +30,7 @@ pub use events::{EventRequest, parse_scte35};
 pub use gaps::is_in_final_gap;
 pub use identity::Precondition;
 use livetier_timeline::{
-    Epoch, Record, Stream, StreamDefinition, Timeline, TrackId, validate_name,
+    Epoch, PackedPages, Record, Stream, StreamDefinition, Timeline, TrackId, validate_name,
 };
 use names::NameTable;
 pub use parts::{MAX_MSN, get_next_position};
@@ -123,6 +123,17 @@ impl Sequencer {
     /// The timeline after all commands so far.
     pub fn timeline(&self) -> &Timeline {
         &self.timeline
+    }
+
+    /// Iterates over the queues that grow with the window, in an order that serialization keeps.
+    pub fn iter_packed_pages(&mut self) -> impl Iterator<Item = &mut dyn PackedPages> {
+        let tracks = self
+            .streams
+            .values_mut()
+            .flat_map(|state| &mut state.tracks);
+        (tracks.map(|track| &mut track.segment_times_ms as _))
+            .chain(self.timeline.iter_packed_pages())
+            .chain(self.sources.iter_packed_pages())
     }
 
     /// Applies a committed command, and appends the records that it causes to `records`. The last

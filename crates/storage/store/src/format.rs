@@ -20,21 +20,25 @@ const INDEX_SUFFIX: &str = ".v3.index";
 const INDEX_ENTRY_BYTES: usize = HEADER_BYTES + 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct FileId(pub u64);
+pub(crate) struct FileId(pub u32);
 
 /// Where a part's bytes are, after their header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location {
     pub file: FileId,
-    pub offset: u64,
+    pub offset: u32,
     pub length: u32,
 }
 
 pub(crate) type Entry = (Checksum, Location);
 
 impl Location {
+    pub fn get_header_offset(self) -> u64 {
+        u64::from(self.offset).saturating_sub(HEADER_BYTES as u64)
+    }
+
     pub fn get_end_offset(self) -> u64 {
-        self.offset + u64::from(self.length)
+        u64::from(self.offset) + u64::from(self.length)
     }
 }
 
@@ -87,7 +91,7 @@ pub(crate) fn encode_header(checksum: Checksum, length: u32) -> [u8; HEADER_BYTE
 
 pub(crate) fn read_part(file: &File, checksum: Checksum, location: Location) -> io::Result<Bytes> {
     let mut bytes = vec![0; location.length as usize];
-    file.read_exact_at(&mut bytes, location.offset)?;
+    file.read_exact_at(&mut bytes, location.offset.into())?;
     if Checksum::compute(&bytes) != checksum {
         let Location { file, offset, .. } = location;
         let message = format!("part file {file} does not match {checksum} at offset {offset}");
@@ -99,7 +103,7 @@ pub(crate) fn read_part(file: &File, checksum: Checksum, location: Location) -> 
 /// Whether a scan of `file` can continue beyond this entry.
 pub(crate) fn is_header_intact(file: &File, checksum: Checksum, location: Location) -> bool {
     let mut header = [0; HEADER_BYTES];
-    file.read_exact_at(&mut header, location.offset - HEADER_BYTES as u64)
+    file.read_exact_at(&mut header, location.get_header_offset())
         .is_ok()
         && header == encode_header(checksum, location.length)
 }
@@ -141,10 +145,16 @@ pub(crate) fn load_entries(
     write_index(directory, file, entries);
     let (mut end_offset, mut corruption_count) = (0, 0);
     for (_, location) in entries {
-        corruption_count += u64::from(location.offset != end_offset + HEADER_BYTES as u64);
+        corruption_count += u64::from(location.get_header_offset() != end_offset);
         end_offset = location.get_end_offset();
     }
     Ok(corruption_count)
+}
+
+/// Returns the number of entries in the index file of `file`, or 0 if that is unknown.
+pub(crate) fn estimate_entry_count(directory: &Path, file: FileId) -> usize {
+    let metadata = fs::metadata(file.to_index_path(directory));
+    metadata.map_or(0, |metadata| metadata.len() as usize / INDEX_ENTRY_BYTES)
 }
 
 /// An index file only saves a scan, so it is not synced and a failure is not an error.
@@ -152,7 +162,7 @@ pub(crate) fn write_index(directory: &Path, file: FileId, entries: &[Entry]) {
     let mut encoded = Vec::new();
     for &(checksum, location) in entries {
         encoded.extend(encode_header(checksum, location.length));
-        encoded.extend(location.offset.to_le_bytes());
+        encoded.extend(u64::from(location.offset).to_le_bytes());
     }
     encoded.extend(Checksum::compute(&encoded).0);
     if let Err(error) = fs::write(file.to_index_path(directory), encoded) {
@@ -165,7 +175,7 @@ fn decode_header(header: &[u8], file: FileId, offset: u64) -> Option<Entry> {
     let length = u32::from_le_bytes(*remainder.first_chunk()?);
     let location = Location {
         file,
-        offset,
+        offset: offset.try_into().ok()?,
         length,
     };
     (1..=MAX_PART_BYTES)
@@ -178,10 +188,15 @@ fn decode_index(encoded: &[u8], file: FileId) -> Option<Vec<Entry>> {
     if Checksum::compute(entries).0 != *checksum {
         return None;
     }
-    entries
-        .chunks(INDEX_ENTRY_BYTES)
-        .map(|entry| decode_header(entry, file, u64::from_le_bytes(*entry.last_chunk()?)))
-        .collect()
+    let mut decoded = Vec::with_capacity(entries.len() / INDEX_ENTRY_BYTES);
+    for entry in entries.chunks(INDEX_ENTRY_BYTES) {
+        decoded.push(decode_header(
+            entry,
+            file,
+            u64::from_le_bytes(*entry.last_chunk()?),
+        )?);
+    }
+    Some(decoded)
 }
 
 /// Adds the intact entries before the first invalid header, and returns that header's offset.

@@ -4,12 +4,14 @@
 //! verified. All methods that take or return bytes block on the disk. The file formats are
 //! described in `docs/origin.md`.
 
+mod bulk;
 mod directory;
 mod files;
 mod format;
 mod garbage;
 mod index;
 mod space;
+mod table;
 mod upgrade;
 mod writer;
 
@@ -22,10 +24,10 @@ use std::{
 
 use bytes::Bytes;
 use format::{FileId, Location};
-pub use garbage::collect_checksums;
 use index::Index;
+pub use index::ScanCursor;
 use livetier_timeline::Checksum;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 use writer::Writer;
 
@@ -65,9 +67,11 @@ pub struct Usage {
 pub struct Store {
     directory: PathBuf,
     options: Options,
-    index: Mutex<Index>,
+    index: RwLock<Index>,
     /// Held while files are loaded, compacted or deleted.
     maintenance: Mutex<()>,
+    /// The size of the files after the latest collection. `None` if that has left work undone.
+    collected_disk_bytes: Mutex<Option<u64>>,
     /// The size of the latest write that was refused for lack of space.
     refused_bytes: AtomicU64,
     reserved_bytes: AtomicU64,
@@ -102,8 +106,9 @@ impl Store {
         let store = Self {
             directory: directory.into(),
             options,
-            index: Mutex::default(),
+            index: RwLock::default(),
             maintenance: Mutex::default(),
+            collected_disk_bytes: Mutex::default(),
             refused_bytes: AtomicU64::default(),
             reserved_bytes: AtomicU64::default(),
             log_reserve_bytes: AtomicU64::default(),
@@ -111,7 +116,7 @@ impl Store {
             live_writer: Writer::default(),
             bulk_writer: Writer::default(),
         };
-        store.reconcile_files()?;
+        store.load_directory()?;
         Ok(store)
     }
 
@@ -122,12 +127,20 @@ impl Store {
 
     /// Does the same as [`Self::put`] for each of `parts`, with one fsync.
     pub fn put_all(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<()> {
-        let is_stored = |checksum| {
-            let is_indexed = self.index.lock().renew_entry(checksum);
-            is_indexed && self.has_intact_copy(checksum)
-        };
-        let absent = parts.iter().filter(|(checksum, _)| !is_stored(*checksum));
-        let absent: Vec<_> = absent.map(|(checksum, bytes)| (*checksum, bytes)).collect();
+        // A pass over the index can take its lock between any two uses.
+        let mut index = self.index.write();
+        let is_indexed = Vec::from_iter(
+            parts
+                .iter()
+                .map(|(checksum, _)| index.renew_entry(*checksum)),
+        );
+        drop(index);
+        let absent = (parts.iter().zip(is_indexed)).filter(|((checksum, _), is_indexed)| {
+            !(*is_indexed && self.has_intact_copy(*checksum))
+        });
+        let absent: Vec<_> = absent
+            .map(|((checksum, bytes), _)| (*checksum, bytes))
+            .collect();
         self.live_writer
             .append_parts(self, &absent, self.reserve_space(&absent)?)
     }
@@ -144,7 +157,7 @@ impl Store {
     /// copy may be the last one, so it is read again by each call until a write replaces it.
     pub fn get(&self, checksum: Checksum) -> io::Result<Option<Bytes>> {
         loop {
-            let Some(location) = self.index.lock().find_location(checksum) else {
+            let Some(location) = self.index.read().find_location(checksum) else {
                 return Ok(None);
             };
             let result = match File::open(location.file.to_data_path(&self.directory)) {
@@ -158,7 +171,7 @@ impl Store {
             };
             let error = result.as_ref().err().map(io::Error::kind);
             // If the entry has changed, garbage collection moved or deleted it during the read.
-            if self.index.lock().record_read((checksum, location), error) || result.is_ok() {
+            if self.index.write().record_read((checksum, location), error) || result.is_ok() {
                 return result.map(Some);
             }
         }
@@ -166,18 +179,24 @@ impl Store {
 
     /// Whether a copy is indexed, and not known to be unreadable. It performs no I/O.
     pub fn contains(&self, checksum: Checksum) -> bool {
-        self.index.lock().find_readable_location(checksum).is_some()
+        self.index.read().find_readable_location(checksum).is_some()
+    }
+
+    /// Removes the `parts` for which [`Self::contains`] holds, with one use of the lock.
+    pub fn retain_missing<T>(&self, parts: &mut Vec<T>, get_checksum: impl Fn(&T) -> Checksum) {
+        let index = self.index.read();
+        parts.retain(|part| index.find_readable_location(get_checksum(part)).is_none());
     }
 
     /// Whether the files can hold a copy, also one that cannot be read now. It performs no I/O.
     pub fn may_contain(&self, checksum: Checksum) -> bool {
-        let index = self.index.lock();
+        let index = self.index.read();
         index.find_location(checksum).is_some() || index.files.has_unloaded_files()
     }
 
     /// Returns the copy that [`Self::contains`] reports. It performs no I/O.
     pub fn find_copy(&self, checksum: Checksum) -> Option<StoredCopy> {
-        let location = self.index.lock().find_readable_location(checksum)?;
+        let location = self.index.read().find_readable_location(checksum)?;
         let path = location.file.to_data_path(&self.directory);
         Some(StoredCopy {
             path,
@@ -188,12 +207,12 @@ impl Store {
 
     /// Returns the current size. It performs no I/O.
     pub fn get_usage(&self) -> Usage {
-        self.index.lock().get_usage()
+        self.index.read().get_usage()
     }
 
     /// Seals a file that cannot be scanned, and has the next collection move its parts.
     fn retire_file(&self, file: FileId) {
-        self.index.lock().files.require_compaction(file);
+        self.index.write().files.require_compaction(file);
         if let Err(error) = self.seal_files(|id| id == file) {
             tracing::warn!(%file, %error, "cannot seal a part file with a corrupt header");
         }

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use livetier_timeline::Checksum;
+use livetier_timeline::{Checksum, MAX_PART_BYTES};
 use parking_lot::Mutex;
 
 use crate::{
@@ -16,6 +16,9 @@ use crate::{
     format::{self, Entry, FileId, HEADER_BYTES, Location},
     space::Reservation,
 };
+
+/// Copying a part of this size takes about as long as a system call of its own.
+const MAX_COPIED_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct Writer {
@@ -55,7 +58,7 @@ impl Writer {
             _ => OpenFile::create(store)?,
         };
         let length = file.written.lock().length + format::compute_stored_bytes(parts);
-        store.index.lock().files.resize_file(file.id, length);
+        store.index.write().files.resize_file(file.id, length);
         drop(reservation);
         let entries = file.write_parts(parts)?;
         let is_full = length >= store.options.file_bytes;
@@ -79,7 +82,7 @@ impl Writer {
                 .ok_or_else(|| io::Error::other(message()))
         });
         match result {
-            Ok(()) => store.index.lock().insert_entries(&entries),
+            Ok(()) => store.index.write().insert_entries(&entries),
             Err(_) => drop(self.current.lock().take_if(|current| current.id == file.id)),
         }
         result
@@ -98,7 +101,7 @@ impl Writer {
 
 impl OpenFile {
     fn create(store: &Store) -> io::Result<Arc<Self>> {
-        let (id, lease) = store.index.lock().files.allocate_file();
+        let (id, lease) = store.index.write().files.allocate_file();
         let file = File::create_new(id.to_data_path(&store.directory))?;
         // An index file that outlived an earlier data file of this number must not seal this one.
         File::create(id.to_index_path(&store.directory))?;
@@ -131,28 +134,46 @@ impl OpenFile {
                 location.file == self.id && location.get_end_offset() > length
             });
             // The file may return, as when it was only renamed.
-            store.index.lock().files.begin_loading(self.id);
+            store.index.write().files.begin_loading(self.id);
             return Ok(false);
         }
-        Ok(is_same_file && store.index.lock().files.is_leased_by(self.id, &self.lease))
+        Ok(is_same_file && store.index.read().files.is_leased_by(self.id, &self.lease))
     }
 
     fn write_parts(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<Vec<Entry>> {
         let mut written = self.written.lock();
-        let first_index = written.entries.len();
+        let (mut entries, mut end_offset) = (Vec::with_capacity(parts.len()), written.length);
+        // The headers and small parts that end at `end_offset`, and have not been written yet.
+        let mut buffer = Vec::new();
+        let write_before = |bytes: &[u8], end_offset| {
+            (self.file).write_all_at(bytes, end_offset - bytes.len() as u64)
+        };
         for (checksum, bytes) in parts {
+            let (bytes, offset) = (bytes.as_ref(), end_offset + HEADER_BYTES as u64);
+            if bytes.len() > MAX_PART_BYTES as usize {
+                let message = format!("a part of {} bytes exceeds {MAX_PART_BYTES}", bytes.len());
+                return Err(io::Error::other(message));
+            }
             let location = Location {
                 file: self.id,
-                offset: written.length + HEADER_BYTES as u64,
-                length: u32::try_from(bytes.as_ref().len()).map_err(io::Error::other)?,
+                offset: offset.try_into().map_err(io::Error::other)?,
+                length: bytes.len() as u32,
             };
-            let header = format::encode_header(*checksum, location.length);
-            self.file.write_all_at(&header, written.length)?;
-            self.file.write_all_at(bytes.as_ref(), location.offset)?;
-            written.length = location.offset + u64::from(location.length);
-            written.entries.push((*checksum, location));
+            end_offset = location.get_end_offset();
+            buffer.extend(format::encode_header(*checksum, location.length));
+            if bytes.len() <= MAX_COPIED_BYTES {
+                buffer.extend_from_slice(bytes);
+            } else {
+                write_before(&buffer, offset)?;
+                buffer.clear();
+                write_before(bytes, end_offset)?;
+            }
+            entries.push((*checksum, location));
         }
-        Ok(written.entries[first_index..].to_vec())
+        write_before(&buffer, end_offset)?;
+        written.length = end_offset;
+        written.entries.extend_from_slice(&entries);
+        Ok(entries)
     }
 
     /// Makes all entries that were written before this call durable.

@@ -8,9 +8,10 @@ use std::{
     fs,
     io::ErrorKind,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use livetier_store::{Options, Store};
+use livetier_store::{Options, ScanCursor, Store};
 use livetier_timeline::Checksum;
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 use tempfile::tempdir;
@@ -66,7 +67,7 @@ fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
 fn run_collections(store: &Store, count: usize, live_seeds: &[u8]) {
     for _ in 0..count {
         store
-            .collect_garbage(|| live_seeds.iter().copied().map(compute_checksum).collect())
+            .collect_garbage(|| live_seeds.iter().copied().map(compute_checksum))
             .unwrap();
     }
 }
@@ -157,7 +158,7 @@ fn corrupt_copy_that_a_compaction_drops_is_counted() {
     let store = create_store(directory.path(), 4);
     edit_file(&list_paths(directory.path())[1], |bytes| bytes.fill(9));
     for _ in 0..6 {
-        let _ = store.collect_garbage(|| [compute_checksum(0)].into());
+        let _ = store.collect_garbage(|| [compute_checksum(0)]);
     }
     assert!(!store.contains(compute_checksum(0)));
     assert_eq!(store.get_usage().dropped_count, 1);
@@ -175,6 +176,80 @@ fn part_that_is_written_again_during_a_collection_is_kept() {
     store.collect_garbage(list_live).unwrap();
     assert_eq!(store.list_checksums(), [compute_checksum(2)]);
     assert_stored(&store, [2]);
+}
+
+#[test]
+fn only_live_parts_outlast_many_collections() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 0);
+    for seed in 1..200 {
+        put_part(&store, 0).and(put_part(&store, seed)).unwrap();
+        run_collections(&store, 1, &[1]);
+        let stored = (0..200).filter(|&seed| store.contains(compute_checksum(seed)));
+        assert_eq!(
+            HashSet::from_iter(stored),
+            HashSet::<u8>::from([0, 1, seed])
+        );
+    }
+}
+
+#[test]
+fn interval_of_collections_grows_with_the_parts_unless_space_is_short() {
+    let directory = tempdir().unwrap();
+    let options = Options {
+        max_bytes: Some(200_000),
+        ..OPTIONS
+    };
+    let store = Store::open(directory.path(), options).unwrap();
+    let live_seeds = Vec::from_iter(0..100);
+    for (part_count, is_due) in [(10, true), (100, false)] {
+        (0..part_count).for_each(|seed| put_part(&store, seed).unwrap());
+        run_collections(&store, 1, &live_seeds);
+        assert_eq!(store.is_collection_due(Duration::from_micros(400)), is_due);
+    }
+    (100..150).for_each(|seed| put_part(&store, seed).unwrap());
+    assert!(store.is_collection_due(Duration::ZERO));
+}
+
+#[test]
+fn scan_lists_each_part_once_from_the_newest() {
+    let directory = tempdir().unwrap();
+    let (store, mut cursor) = (create_store(directory.path(), 50), ScanCursor::default());
+    let listed = Vec::from_iter((0..10).flat_map(|_| store.list_older_parts(&mut cursor, 7)));
+    let expected = (0..50)
+        .rev()
+        .map(|seed| (compute_checksum(seed), PART_BYTES as u32));
+    assert_eq!(listed, Vec::from_iter(expected));
+}
+
+#[test]
+fn store_of_a_million_parts_is_loaded_and_searched_by_several_threads() {
+    let directory = tempdir().unwrap();
+    let options = Options {
+        file_bytes: 4 << 20,
+        ..OPTIONS
+    };
+    let create_part = |index: u32| (Checksum::compute(&index.to_le_bytes()), index.to_le_bytes());
+    let parts = Vec::from_iter((0..1_200_000).map(create_part));
+    let store = Store::open(directory.path(), options).unwrap();
+    (parts.chunks(100_000)).for_each(|parts| store.put_all(&parts[1..]).unwrap());
+    drop(store);
+    let store = Store::open(directory.path(), options).unwrap();
+    let missing = store.find_missing_parts(parts.iter().map(|&(checksum, _)| checksum));
+    assert_eq!(missing, Vec::from_iter((0..1_200_000).step_by(100_000)));
+}
+
+#[test]
+fn small_and_large_parts_of_one_write_survive_reopening() {
+    let directory = tempdir().unwrap();
+    let bodies = [1, 100_000, 2, 3, 50_000, 60_000, 4].map(|length| vec![7; length]);
+    let parts = bodies.map(|bytes| (Checksum::compute(&bytes), bytes));
+    let open_store = || Store::open(directory.path(), Options::default()).unwrap();
+    open_store().put_all(&parts).unwrap();
+    let store = open_store();
+    for (checksum, bytes) in parts {
+        assert_eq!(store.get(checksum).unwrap().unwrap(), bytes);
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Judges a run against every promise and gate of docs/promises.md, from outside.
+//! Judges a run against every promise and gate, from outside: see docs/checker.md.
 //!
 //! The evidence is the publisher's record, the players' history, and the observations of taps and
 //! audits. A node's own counters are never used.

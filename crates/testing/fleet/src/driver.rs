@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
 
+use livetier_http::prefetch::prefetch_value;
+
 use crate::audience::{GroupPlan, Viewer};
 use crate::clock::draw_interval_us;
 use crate::exchange::Exchanges;
@@ -14,6 +16,9 @@ use crate::validator::Validator;
 
 /// A request that the server did not process is sent at most this often.
 const MAX_ATTEMPT_COUNT: u8 = 3;
+
+/// How many responses ahead each level of a player's state is prefetched.
+const PREFETCH_DISTANCE: usize = 2;
 
 /// The players of one thread. The caller sets `exchanges.now_us` before each call.
 pub struct Driver {
@@ -110,6 +115,7 @@ impl Driver {
     pub fn deliver_responses(&mut self) {
         loop {
             while let Some(id) = self.exchanges.ended.pop_front() {
+                self.prefetch_players();
                 self.deliver_response(id);
             }
             self.network
@@ -185,6 +191,26 @@ impl Driver {
         for lease in slot.leases.drain(..) {
             self.shared_pools
                 .release_lease(lease, release, &mut self.network);
+        }
+    }
+
+    /// Prefetches for the responses that follow. The state of a player has left the core's caches since
+    /// its last part, and each level holds the pointers to the next.
+    fn prefetch_players(&self) {
+        let find_slot = |level: usize| {
+            let id = self.exchanges.ended.get(level * PREFETCH_DISTANCE)?;
+            Some(&self.slots[self.exchanges.table[*id].owner?])
+        };
+        find_slot(3).inspect(|slot| prefetch_value(*slot));
+        if let Some(slot) = find_slot(2) {
+            prefetch_value::<Viewer>(&slot.viewer);
+            prefetch_value(&slot.leases[..]);
+            slot.player.iter().for_each(Player::prefetch_loaders);
+        }
+        if let Some(slot) = find_slot(1) {
+            slot.player
+                .iter()
+                .for_each(|player| player.prefetch_requests(&self.exchanges));
         }
     }
 

@@ -1,11 +1,13 @@
 //! Requests in flight, and their responses as they arrive.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::LazyLock;
 
 use livetier_history::{Fingerprint, Position, RequestClass};
+use livetier_http::prefetch::prefetch_value;
 use livetier_synthetic::{PayloadError, PayloadHeader, Verifier, is_synthetic};
 use slab::Slab;
 
@@ -16,6 +18,16 @@ use crate::validator::Source;
 
 /// The size limit of a playlist or steering manifest, compressed or not.
 pub const MAX_DOCUMENT_BYTES: usize = 64 << 20;
+
+/// About the responses of one read.
+const MAX_SPARE_RESPONSES: usize = 1024;
+const MAX_SPARE_DOCUMENT_BYTES: usize = 2048;
+
+thread_local! {
+    /// A read allocates hundreds of responses before any is freed, which glibc's thread cache cannot serve.
+    #[expect(clippy::vec_box, reason = "the allocations are what is reused")]
+    static SPARE_RESPONSES: RefCell<Vec<Box<Response>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// What a player asks for.
 pub struct Request {
@@ -71,6 +83,7 @@ pub struct Exchange {
     response: Option<Box<Response>>,
 }
 
+#[derive(Default)]
 struct Response {
     head: ResponseHead,
     /// The body of a playlist or steering manifest.
@@ -215,6 +228,20 @@ impl Exchange {
     }
 }
 
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        if let Some(response) = self.response.take()
+            && response.document.capacity() <= MAX_SPARE_DOCUMENT_BYTES
+        {
+            SPARE_RESPONSES.with_borrow_mut(|spares| {
+                if spares.len() < MAX_SPARE_RESPONSES {
+                    spares.push(response);
+                }
+            });
+        }
+    }
+}
+
 impl MediaBody {
     /// Returns what is wrong with a synthetic body. `is_complete` makes a partial payload wrong too.
     pub fn find_error(&self, is_complete: bool) -> Option<PayloadError> {
@@ -307,14 +334,17 @@ impl ExchangeHandler for Exchanges {
         }
     }
 
+    fn prefetch_exchange(&self, id: ExchangeId) {
+        prefetch_value::<Exchange>(&self.table[id]);
+    }
+
     fn handle_head(&mut self, id: ExchangeId, head: ResponseHead) {
         let exchange = &mut self.table[id];
         exchange.progress_us = self.now_us;
-        exchange.response = Some(Box::new(Response {
-            head,
-            document: Vec::new(),
-            media: MediaBody::default(),
-        }));
+        let spare = SPARE_RESPONSES.with_borrow_mut(Vec::pop);
+        let response = exchange.response.insert(spare.unwrap_or_default());
+        (response.head, response.media) = (head, MediaBody::default());
+        response.document.clear();
     }
 
     fn handle_data(&mut self, id: ExchangeId, bytes: &[u8]) {

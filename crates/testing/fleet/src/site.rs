@@ -8,6 +8,8 @@ use anyhow::{Context, ensure};
 use rustc_hash::FxHashMap;
 use url::{Position, Url};
 
+use crate::audience::hash_pair;
+
 /// Keeps a request's header block within one HTTP/2 frame.
 const MAX_TARGET_BYTES: usize = 4096;
 
@@ -28,6 +30,8 @@ pub struct Site {
     pub address: Option<SocketAddr>,
     /// Sites with the same socket address are the same edge.
     pub edge: EdgeId,
+    /// Differs between sites, and between the threads of a run.
+    pub seed: u64,
 }
 
 /// An index into [`Sites::edge_names`].
@@ -37,6 +41,8 @@ pub type EdgeId = usize;
 #[derive(Default)]
 pub struct Sites {
     pub edge_names: Vec<String>,
+    /// See [`Site::seed`].
+    pub seed: u64,
     by_origin: FxHashMap<String, Rc<Site>>,
 }
 
@@ -104,6 +110,7 @@ impl Sites {
             authority: authority.to_owned(),
             address,
             edge,
+            seed: hash_pair(self.seed, edge as u64),
         });
         self.by_origin.insert(origin, site.clone());
         Ok(site)

@@ -11,7 +11,7 @@ use mio::Events;
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::audience::{GroupPlan, split_range};
+use crate::audience::{GroupPlan, hash_pair, split_range};
 use crate::clock::{SECOND_US, get_time_us, to_microseconds};
 use crate::driver::Driver;
 use crate::net::{Network, PoolEvent};
@@ -44,6 +44,7 @@ pub fn run_worker(
     };
     let network = Network::new(run.tls.clone(), &config.source_addresses)?;
     let mut driver = Driver::new(network, Validator::default(), record.measure_from_us);
+    driver.validator.sites.seed = hash_pair(config.shard_index.into(), thread_index as u64);
     for (index, tokens) in run.tokens.iter().enumerate() {
         let plan = GroupPlan::new(
             config,

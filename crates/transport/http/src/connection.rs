@@ -2,10 +2,11 @@
 
 use std::io::{self, Read};
 use std::net::{Shutdown, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 
+use crate::burst::{BurstSizer, BurstSocket};
 use crate::exchange::MIN_PROGRESS_BYTES;
 use crate::proxy_protocol::ProxyHeader;
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
@@ -28,6 +29,7 @@ pub struct Connection {
     pub socket: TcpStream,
     security: Security,
     writer: Writer,
+    burst_sizer: BurstSizer,
     /// The start of an incomplete TLS record, or unprocessed handshake records.
     unread_ciphertext: Vec<u8>,
     /// The start of an incomplete frame or request head, or pipelined requests.
@@ -108,6 +110,7 @@ impl Connection {
                 Security::Cleartext
             },
             writer: Writer::default(),
+            burst_sizer: BurstSizer::new(Instant::now()),
             unread_ciphertext: Vec::new(),
             unread_plaintext: Vec::new(),
             is_readable: false,
@@ -440,12 +443,15 @@ impl Connection {
                 .write_output(batch, target_length, &mut buffers.context);
         }
         let is_full = batch.len() >= target_length;
+        let mut socket = BurstSocket {
+            socket: &mut self.socket,
+            sizer: &mut self.burst_sizer,
+        };
         if batch.is_empty() {
-            self.writer
-                .write_encoded(&mut self.socket, &mut buffers.write)?;
+            self.writer.write_encoded(&mut socket, &mut buffers.write)?;
         } else {
             self.writer
-                .write_batch(&mut self.socket, record_layer, &mut buffers.write)?;
+                .write_batch(&mut socket, record_layer, &mut buffers.write)?;
         }
         Ok(is_full)
     }

@@ -115,7 +115,7 @@ pub trait Responder {
     fn get_seniority(&self, id: RequestId) -> Option<Seniority>;
 
     /// Admits the connection of `id`, unless the thread has no room for `applicant`. Admitted connections
-    /// are served first, by seniority. Large bodies on any other connection wait for idle time, and
+    /// are served first, and in a shortage by seniority. Large bodies on any other connection wait for idle time, and
     /// until then advance by a few kilobytes at a time.
     fn admit_connection(&mut self, id: RequestId, applicant: Applicant) -> Option<Seniority>;
 
@@ -139,6 +139,10 @@ pub trait Responder {
     /// Serves the connection of `id` without waiting for a round. Call it before answering a request
     /// that was held only briefly, so that its wait counts from its arrival.
     fn expedite_response(&mut self, id: RequestId);
+
+    /// Announces that the client of `id` can wait for each round `reserve` longer than the two intervals that
+    /// every client can. It has an effect only within [`STARTUP_DURATION`] of the admission of a new client.
+    fn set_extra_reserve(&mut self, id: RequestId, reserve: Duration);
 
     /// Announces that the client of `id` is behind, and follows this response with a request that can be
     /// answered at once. Input that follows a large body otherwise waits for the next round.
@@ -196,10 +200,10 @@ pub struct Seniority(pub Instant);
 pub struct Round {
     /// The time until the next round. A connection that waits for two intervals is late.
     pub interval: Duration,
-    /// For this long, the round waits for the end of earlier ones. Then it preempts them, by seniority.
-    /// It should be long after an unusually large round, and zero for such a round.
+    /// How long it waits for the end of earlier rounds on a full thread. That is long after an unusually
+    /// large round, and zero for such a round.
     pub max_delay: Duration,
-    /// The time after which the next round is expected to preempt it.
+    /// The time from its start until its end on a full thread.
     pub max_duration: Duration,
 }
 

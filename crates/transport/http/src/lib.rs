@@ -7,6 +7,7 @@
 
 mod acceptor;
 mod batch;
+mod burst;
 mod connection;
 mod exchange;
 mod extra_headers;
@@ -16,7 +17,7 @@ mod handler;
 mod http1;
 mod http2;
 mod limits;
-mod prefetch;
+pub mod prefetch;
 mod proxy_protocol;
 mod rejection;
 mod request;

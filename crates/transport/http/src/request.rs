@@ -146,7 +146,10 @@ impl RequestQueue {
     pub fn iter(&self, connection: u64) -> impl Iterator<Item = Request<'_>> {
         self.requests.iter().map(move |request| {
             let target = &self.text[request.target.clone()];
-            let (path, query) = target.split_once('?').unwrap_or((target, ""));
+            let (path, query) = match memchr::memchr(b'?', target.as_bytes()) {
+                Some(index) => (&target[..index], &target[index + 1..]),
+                None => (target, ""),
+            };
             Request {
                 id: RequestId {
                     connection,

@@ -19,8 +19,14 @@ pub struct SocketProgress {
     /// The mean deviation of the round trip.
     pub jitter: Duration,
     pub max_segment_bytes: u64,
+    /// In bytes per second.
+    pub pacing_rate: u64,
+    /// The last sample, in bytes per second.
+    pub delivery_rate: u64,
     /// The total time for which the peer's receive window has held back output.
     pub window_limited_time: Duration,
+    /// The total time for which the socket has had unacknowledged output.
+    pub transfer_time: Duration,
     /// The time since the last bytes of input arrived.
     pub input_idle_time: Duration,
 }
@@ -52,10 +58,39 @@ impl SocketProgress {
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             jitter: Duration::from_micros(info.tcpi_rttvar.into()),
             window_limited_time: Duration::from_micros(info.tcpi_rwnd_limited),
+            transfer_time: Duration::from_micros(info.tcpi_busy_time),
             input_idle_time: Duration::from_millis(info.tcpi_last_data_recv.into()),
             max_segment_bytes: info.tcpi_snd_mss.into(),
+            pacing_rate: info.tcpi_pacing_rate,
+            delivery_rate: info.tcpi_delivery_rate,
         })
     }
+}
+
+/// Returns the bytes per second that the path of `socket` carries. The pacing rate alone is up to 2.9 times
+/// that, for as long as BBR has not filled the path.
+#[allow(unsafe_code)]
+pub fn read_path_rate(socket: &impl AsFd, progress: &SocketProgress) -> u64 {
+    // `struct tcp_bbr_info` begins with the low and the high half of BBR's estimate.
+    let mut info = [0u32; 5];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (descriptor, pointer) = (socket.as_fd().as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `length` bytes at `pointer`, which are those of `info`.
+    let status = unsafe {
+        libc::getsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            libc::TCP_CC_INFO,
+            pointer,
+            &raw mut length,
+        )
+    };
+    // The structures of the other congestion controls are shorter.
+    let rate = match status == 0 && length as usize == size_of_val(&info) {
+        true => u64::from(info[1]) << 32 | u64::from(info[0]),
+        false => progress.delivery_rate,
+    };
+    rate.min(progress.pacing_rate)
 }
 
 #[cfg(test)]

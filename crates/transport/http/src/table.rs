@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use slab::Slab;
 
@@ -76,6 +76,8 @@ impl ConnectionTable {
         let slot = &self.slots[index];
         let read_progress = || SocketProgress::read_from(&slot.connection.socket);
         (self.scheduler.link).probe_write(slot.id, byte_count, self.step_time, read_progress);
+        let read_transfer_time = || Some(read_progress()?.transfer_time);
+        (self.scheduler).measure_transfer(index, self.step_time, read_transfer_time);
     }
 
     pub fn poll_probes(&mut self) {
@@ -234,6 +236,12 @@ impl Responder for ConnectionTable {
         if self.is_open(id) {
             self.scheduler
                 .expedite_output(to_slot_index(id), self.step_time);
+        }
+    }
+
+    fn set_extra_reserve(&mut self, id: RequestId, reserve: Duration) {
+        if self.is_open(id) {
+            (self.scheduler).set_extra_reserve(to_slot_index(id), reserve, self.step_time);
         }
     }
 

@@ -241,6 +241,12 @@ impl IngestClient {
         self.send_request(request).await?.parse_json()
     }
 
+    /// Returns an origin's reading of the cluster clock.
+    pub async fn get_cluster_time_us(&self, stream: &str) -> Result<i64, IngestError> {
+        let request = Request::new(Method::GET, format!("{stream}/sources/clock"), Bytes::new());
+        self.send_request(request).await?.parse_json()
+    }
+
     /// Sends a gateway's subtitles.
     pub async fn put_text(&self, upload: &TextUpload) -> Result<(), IngestError> {
         let body = serde_json::to_vec(upload).expect("an upload has only string keys");
@@ -308,6 +314,9 @@ impl IngestClient {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = wait_until(schedule.next_attempt_time()) => {
+                    if self.shared.history.lock().postpone_hedge(&mut schedule, Instant::now()) {
+                        continue;
+                    }
                     let origin = schedule.start_attempt(Instant::now());
                     first_origin.get_or_insert(origin);
                     attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
@@ -333,6 +342,7 @@ impl IngestClient {
                 }
                 Ok(reply) => {
                     let history = &mut self.shared.history.lock();
+                    history.record_reply(origin, Instant::now());
                     if first_origin != Some(origin) {
                         history.preferred = origin;
                     }
@@ -397,12 +407,12 @@ impl IngestClient {
         // The task may first run after the request has ended and later ones have been answered.
         let revision = self.get_revision();
 
+        self.shared.history.lock().record_attempt_start(origin);
         let task = self.shared.attempts.spawn(async move {
-            client
-                .shared
-                .cancellation
-                .run_until_cancelled(client.run_attempt(&endpoints, origin, request, revision))
-                .await
+            let attempt = client.run_attempt(&endpoints, origin, request, revision);
+            let result = (client.shared.cancellation.run_until_cancelled(attempt)).await;
+            client.shared.history.lock().record_attempt_end(origin);
+            result
         });
         async move {
             let result = task

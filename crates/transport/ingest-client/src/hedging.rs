@@ -1,6 +1,6 @@
 //! Decides when to send one request to which origin. No I/O.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 
@@ -14,6 +14,12 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Also the timeout of a probe.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const LATENCY_SAMPLE_COUNT: usize = 64;
+/// An origin that has answered this many other requests during an attempt is working through a
+/// burst of many streams. Hedges would double that burst on all origins.
+const MIN_BURST_REPLIES: u64 = 32;
+/// Beyond this many attempts in progress at the preferred origin, the other near origins share the
+/// requests. The origin that receives a part does nearly three times the work of its peers.
+const MAX_UNSHARED_ATTEMPTS: usize = 64;
 
 /// What earlier requests have shown about the origins.
 #[derive(Debug)]
@@ -23,6 +29,10 @@ pub(crate) struct OriginHistory {
     latencies: [Duration; LATENCY_SAMPLE_COUNT],
     next_probe_time: Option<Instant>,
     probes: ProbeHistory,
+    /// The number of final replies of each origin, and the time of the latest.
+    replies: BTreeMap<usize, (u64, Instant)>,
+    /// The number of attempts in progress at each origin.
+    attempt_counts: BTreeMap<usize, usize>,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -33,6 +43,8 @@ pub(crate) struct HedgeSchedule {
     start_time: Instant,
     hedge_time: Instant,
     pub hedge_delay: Duration,
+    /// The origin of the first attempt, and its number of replies at the start. `None` after a failure.
+    first_attempt: Option<(usize, u64)>,
 }
 
 impl OriginHistory {
@@ -42,7 +54,51 @@ impl OriginHistory {
             latencies: [Duration::ZERO; LATENCY_SAMPLE_COUNT],
             next_probe_time: None,
             probes: ProbeHistory::default(),
+            replies: BTreeMap::new(),
+            attempt_counts: BTreeMap::new(),
         }
+    }
+
+    pub fn record_attempt_start(&mut self, origin: usize) {
+        *self.attempt_counts.entry(origin).or_default() += 1;
+    }
+
+    pub fn record_attempt_end(&mut self, origin: usize) {
+        self.attempt_counts
+            .entry(origin)
+            .and_modify(|count| *count -= 1);
+    }
+
+    pub fn record_reply(&mut self, origin: usize, now: Instant) {
+        self.replies
+            .insert(origin, (self.count_replies(origin) + 1, now));
+    }
+
+    /// Postpones the attempt that is due while the first one waits in a burst that its origin keeps
+    /// answering. Returns whether it has.
+    pub fn postpone_hedge(&self, schedule: &mut HedgeSchedule, now: Instant) -> bool {
+        let busy_until = schedule.first_attempt.and_then(|(origin, initial_count)| {
+            let &(count, replied_at) = self.replies.get(&origin)?;
+            (count - initial_count >= MIN_BURST_REPLIES).then_some(replied_at + MIN_HEDGE_DELAY)
+        });
+        let hedge_time = busy_until.map(|time| time.min(schedule.start_time + MAX_HEDGE_DELAY));
+        let hedge_time =
+            hedge_time.filter(|&time| time > now && schedule.hedge_time > schedule.start_time);
+        hedge_time
+            .inspect(|&time| schedule.hedge_time = time)
+            .is_some()
+    }
+
+    fn count_attempts(&self, origin: usize) -> usize {
+        self.attempt_counts.get(&origin).copied().unwrap_or(0)
+    }
+
+    fn is_preferred_origin_busy(&self) -> bool {
+        self.count_attempts(self.preferred) >= MAX_UNSHARED_ATTEMPTS
+    }
+
+    fn count_replies(&self, origin: usize) -> u64 {
+        self.replies.get(&origin).map_or(0, |&(count, _)| count)
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
@@ -52,8 +108,8 @@ impl OriginHistory {
 
     /// Returns whether the origins should be compared now. Where replies are fast, none is much nearer.
     pub fn start_probe(&mut self, now: Instant) -> bool {
-        let is_due =
-            self.next_probe_time <= Some(now) && self.get_median_latency() > MIN_HEDGE_DELAY;
+        let is_due = self.next_probe_time <= Some(now)
+            && (self.is_preferred_origin_busy() || self.get_median_latency() > MIN_HEDGE_DELAY);
         if is_due {
             self.next_probe_time = Some(now + PROBE_INTERVAL);
         }
@@ -76,8 +132,20 @@ impl OriginHistory {
     pub fn create_schedule(&self, origin_count: usize, now: Instant) -> HedgeSchedule {
         let median = self.get_median_latency();
         let origins = (0..origin_count).map(|offset| (self.preferred + offset) % origin_count);
+        let mut origins = Vec::from_iter(origins);
+        let is_candidate = |&index: &usize| {
+            index == 0
+                || self.is_preferred_origin_busy()
+                    && self.probes.is_equally_near(origins[index], origins[0])
+        };
+        let candidates = (0..origin_count).filter(is_candidate);
+        let first_index = candidates.min_by_key(|&index| self.count_attempts(origins[index]));
+        origins[..=first_index.unwrap_or(0)].rotate_right(1);
         HedgeSchedule {
-            idle_origins: origins.map(|origin| (origin, now)).collect(),
+            first_attempt: origins
+                .first()
+                .map(|&origin| (origin, self.count_replies(origin))),
+            idle_origins: origins.into_iter().map(|origin| (origin, now)).collect(),
             start_time: now,
             hedge_time: now,
             hedge_delay: (3 * median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
@@ -102,12 +170,12 @@ impl HedgeSchedule {
     pub fn handle_failure(&mut self, origin: usize, now: Instant) {
         let delay = ((now - self.start_time) / 8).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         self.idle_origins.push((origin, now + delay));
-        self.hedge_time = now;
+        self.skip_hedge_delay(now);
     }
 
     /// Makes the next origin due at once, after an attempt whose origin is not tried again.
     pub fn skip_hedge_delay(&mut self, now: Instant) {
-        self.hedge_time = now;
+        (self.hedge_time, self.first_attempt) = (now, None);
     }
 }
 
@@ -139,6 +207,59 @@ mod tests {
             schedule.handle_failure(origin, now);
         }
         assert_eq!(schedule.next_attempt_time(), Some(now + MIN_RETRY_DELAY));
+    }
+
+    #[test]
+    fn hedge_waits_only_while_the_first_origin_answers_a_burst() {
+        let start = Instant::now();
+        let at_ms = |time_ms| start + Duration::from_millis(time_ms);
+        for (origin, reply_count, replied_ms, has_failed, expected_ms) in [
+            (0, 100, 50, false, 110),
+            (0, 100, 990, false, 1000),
+            (0, 100, 50, true, 60),
+            (0, 6, 50, false, 60),
+            (1, 100, 50, false, 60),
+        ] {
+            let mut history = OriginHistory::new();
+            let mut schedule = history.create_schedule(3, start);
+            (0..reply_count).for_each(|_| history.record_reply(origin, at_ms(replied_ms)));
+            assert!(!history.postpone_hedge(&mut schedule, start));
+            schedule.start_attempt(start);
+            if has_failed {
+                schedule.handle_failure(0, at_ms(60));
+            }
+            history.postpone_hedge(&mut schedule, at_ms(60));
+            assert_eq!(schedule.next_attempt_time(), Some(at_ms(expected_ms)));
+            assert!(!history.postpone_hedge(&mut schedule, at_ms(expected_ms)));
+        }
+    }
+
+    #[test]
+    fn only_a_burst_is_shared_and_only_with_near_origins_that_answer() {
+        for (request_count, latencies_ms, expected_counts) in [
+            (64, [Some(3); 3], [64, 0, 0]),
+            (300, [Some(3); 3], [100, 100, 100]),
+            (300, [Some(3), None, Some(5)], [150, 0, 150]),
+            (300, [Some(3), Some(80), Some(160)], [300, 0, 0]),
+        ] {
+            let (mut history, now) = (OriginHistory::new(), Instant::now());
+            history.record_probes(
+                latencies_ms
+                    .map(|time_ms| time_ms.map(Duration::from_millis))
+                    .into(),
+            );
+            for _ in 0..request_count {
+                let mut schedule = history.create_schedule(3, now);
+                let origin = schedule.start_attempt(now);
+                assert_eq!(schedule.start_attempt(now), usize::from(origin == 0));
+                history.record_attempt_start(origin);
+            }
+            assert_eq!(
+                [0, 1, 2].map(|origin| history.count_attempts(origin)),
+                expected_counts
+            );
+            assert!(history.start_probe(now));
+        }
     }
 
     #[test]

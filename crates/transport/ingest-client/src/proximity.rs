@@ -23,13 +23,26 @@ impl ProbeHistory {
     /// Leaving an origin that has become slow or silent is the job of hedging.
     pub fn find_faster_origin(&self, preferred: usize) -> Option<usize> {
         let latest = self.0.front().filter(|_| self.0.len() >= MIN_ROUND_COUNT)?;
-        let get_min_latency =
-            |origin: usize| self.0.iter().filter_map(|round| *round.get(origin)?).min();
         let (latency, origin) = (0..latest.len())
             .filter(|&origin| latest[origin].is_some())
-            .filter_map(|origin| Some((get_min_latency(origin)?, origin)))
+            .filter_map(|origin| Some((self.get_min_latency(origin)?, origin)))
             .min()?;
-        (latency + MIN_GAIN < get_min_latency(preferred)?).then_some(origin)
+        (latency + MIN_GAIN < self.get_min_latency(preferred)?).then_some(origin)
+    }
+
+    /// Whether `origin` has answered its latest probe, and is about as fast as `preferred`.
+    pub fn is_equally_near(&self, origin: usize, preferred: usize) -> bool {
+        let has_answered =
+            (self.0.front()).is_some_and(|round| matches!(round.get(origin), Some(Some(_))));
+        let latencies = self
+            .get_min_latency(origin)
+            .zip(self.get_min_latency(preferred));
+        has_answered
+            && latencies.is_some_and(|(latency, reference)| latency < reference + MIN_GAIN / 2)
+    }
+
+    fn get_min_latency(&self, origin: usize) -> Option<Duration> {
+        self.0.iter().filter_map(|round| *round.get(origin)?).min()
     }
 }
 

@@ -4,13 +4,10 @@
 //! again, so a scan of the window displaces only other probationary parts. The live tail is pinned,
 //! and is evicted only if it exceeds the limit by itself.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use livetier_timeline::{Epoch, PartKey, TrackId};
 use livetier_wire::{PartHeader, Priority};
 use prometheus_client::metrics::gauge::Gauge;
@@ -65,6 +62,8 @@ struct Entry {
     header: PartHeader,
     class: Class,
     last_use: u64,
+    /// The key in its queue. It catches up with `last_use` only when the entry would be evicted.
+    queued_use: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,11 +90,11 @@ impl Cache {
         Self {
             capacity_bytes,
             resident_bytes: Gauge::default(),
-            pending: HashMap::new(),
+            pending: HashMap::default(),
             entries: BTreeMap::new(),
             queues: Default::default(),
             use_count: 0,
-            tracks: HashMap::new(),
+            tracks: HashMap::default(),
             metrics,
         }
     }
@@ -142,6 +141,23 @@ impl Cache {
         pending
             .or_else(|| Some(&self.entries.get(&key)?.fill))
             .cloned()
+    }
+
+    /// See [`crate::Shared::list_missing_indices`].
+    pub(crate) fn list_missing_indices(&self, key: PartKey, part_count: usize) -> Vec<u64> {
+        let (track, indices) = (
+            (key.epoch, key.track),
+            key.index..key.index.saturating_add(part_count as u64),
+        );
+        let mut entries = self
+            .entries
+            .range(build_key_range(track, indices.clone()))
+            .peekable();
+        let is_missing = |index: &u64| {
+            entries.next_if(|(key, _)| key.index == *index).is_none()
+                && !self.pending.contains_key(&build_key(track, *index))
+        };
+        indices.filter(is_missing).collect()
     }
 
     pub(crate) fn get_header(&self, key: PartKey) -> Option<PartHeader> {
@@ -221,13 +237,16 @@ impl Cache {
     }
 
     fn record_hit(&mut self, key: PartKey) -> Option<Arc<Fill>> {
-        let entry = self.entries.get(&key)?;
-        let (fill, header) = (entry.fill.clone(), entry.header);
+        let entry = self.entries.get_mut(&key)?;
         if entry.class != Class::Pinned {
-            self.insert_entry(fill.clone(), header, Class::Protected);
+            self.use_count += 1;
+            entry.last_use = self.use_count;
+        }
+        if entry.class == Class::Probation {
+            entry.requeue(key, Class::Protected, &mut self.queues);
         }
         self.metrics.hit_lookups.inc();
-        Some(fill)
+        Some(entry.fill.clone())
     }
 
     fn insert_entry(&mut self, fill: Arc<Fill>, header: PartHeader, class: Class) {
@@ -239,6 +258,7 @@ impl Cache {
             header,
             class,
             last_use: self.use_count,
+            queued_use: self.use_count,
         };
         let queue = &mut self.queues[class as usize];
         queue.keys_by_use.insert(entry.last_use, key);
@@ -250,7 +270,7 @@ impl Cache {
     fn remove_entry(&mut self, key: PartKey) -> Option<Entry> {
         let entry = self.entries.remove(&key)?;
         let queue = &mut self.queues[entry.class as usize];
-        queue.keys_by_use.remove(&entry.last_use);
+        queue.keys_by_use.remove(&entry.queued_use);
         queue.byte_count -= entry.get_size();
         self.metrics.cache_bytes.dec_by(entry.get_size() as i64);
         Some(entry)
@@ -281,13 +301,31 @@ impl Cache {
                 .iter()
                 .find_map(|&class| self.queues[class as usize].keys_by_use.values().next());
             let Some(&key) = oldest else { return };
-            self.remove_entry(key);
-            self.metrics.evictions.inc();
+            match self.entries.get_mut(&key) {
+                Some(entry) if entry.queued_use < entry.last_use => {
+                    entry.requeue(key, entry.class, &mut self.queues)
+                }
+                _ => {
+                    self.remove_entry(key);
+                    self.metrics.evictions.inc();
+                }
+            }
         }
     }
 }
 
 impl Entry {
+    /// Moves the entry to the position of its last use in the queue of `class`.
+    fn requeue(&mut self, key: PartKey, class: Class, queues: &mut [Queue; 3]) {
+        let queue = &mut queues[self.class as usize];
+        queue.keys_by_use.remove(&self.queued_use);
+        queue.byte_count -= self.get_size();
+        (self.class, self.queued_use) = (class, self.last_use);
+        let queue = &mut queues[class as usize];
+        queue.keys_by_use.insert(self.queued_use, key);
+        queue.byte_count += self.get_size();
+    }
+
     fn get_size(&self) -> u64 {
         u64::from(self.header.length) + ENTRY_OVERHEAD_BYTES
     }
@@ -335,6 +373,15 @@ mod tests {
         assert_eq!(count_parts(&cache, 10_000..10_020), 20);
         assert_eq!(count_parts(&cache, 0..30), 30);
         assert_eq!(count_parts(&cache, 0..u64::MAX), 100);
+    }
+
+    #[test]
+    fn protected_parts_are_evicted_in_the_order_of_their_last_use() {
+        let mut cache = create_cache(8);
+        for indices in [0..8, 0..8, 0..1, 10..11] {
+            request_parts(&mut cache, indices);
+        }
+        assert_eq!(cache.list_missing_indices(build_key(TRACK, 0), 8), [1]);
     }
 
     #[test]

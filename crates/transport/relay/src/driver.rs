@@ -45,8 +45,6 @@ const MAX_BULK_INPUTS: usize = 128;
 /// The parameters of a relay.
 pub struct RelayOptions {
     pub role: RelayRole,
-    /// The region named in load reports.
-    pub region: Arc<str>,
     /// In the order of preference.
     pub upstreams: Vec<UpstreamSpec>,
     pub connector: Connector,
@@ -79,7 +77,6 @@ pub(crate) struct Channels {
     inputs: mpsc::UnboundedSender<QueuedInput>,
     urgent_capacity: Arc<Semaphore>,
     bulk_capacity: Arc<Semaphore>,
-    pub(crate) region: Arc<str>,
     pub(crate) is_probe_requested: AtomicBool,
     pub(crate) state: watch::Sender<RelayState>,
     pub(crate) load_table: watch::Sender<Option<LoadTable>>,
@@ -104,13 +101,12 @@ pub(crate) struct Driver {
 }
 
 impl Channels {
-    pub(crate) fn new(region: Arc<str>) -> (Arc<Self>, mpsc::UnboundedReceiver<QueuedInput>) {
+    pub(crate) fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<QueuedInput>) {
         let (input_sender, inputs) = mpsc::unbounded_channel();
         let channels = Arc::new(Self {
             inputs: input_sender,
             urgent_capacity: Arc::new(Semaphore::new(MAX_URGENT_INPUTS)),
             bulk_capacity: Arc::new(Semaphore::new(MAX_BULK_INPUTS)),
-            region,
             is_probe_requested: AtomicBool::new(false),
             state: watch::Sender::default(),
             load_table: watch::Sender::default(),
@@ -143,7 +139,7 @@ impl Driver {
         options: RelayOptions,
         shared: Arc<Shared>,
     ) -> (Self, Arc<Channels>, mpsc::Receiver<Event>) {
-        let (channels, inputs) = Channels::new(options.region);
+        let (channels, inputs) = Channels::new();
         let (events, event_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         channels.send_input(Input::UpstreamsChanged(options.upstreams));
         let driver = Self {
@@ -227,7 +223,7 @@ impl Driver {
                 self.send_command(id, Command::SetReconnecting(is_set))
             }
             Action::SendProbe(id, probe) => self.send_command(id, Command::SendProbe(probe)),
-            Action::OpenFeed(id, cursor) => self.send_command(id, Command::OpenFeed(cursor)),
+            Action::OpenFeed(id, request) => self.send_command(id, Command::OpenFeed(request)),
             Action::CloseFeed(id) => self.send_command(id, Command::CloseFeed),
             Action::FetchHistory(id, request) => self.start_history_fetch(id, request),
             Action::CloseHistoryFetches(request) => drop(self.history_fetches.remove(&request)),
@@ -240,13 +236,6 @@ impl Driver {
                 }
             }
             Action::Emit(event) => drop(self.events.send(event).await),
-            Action::PublishLoadTable(entries) => {
-                let table = LoadTable {
-                    received_at: read_clock(),
-                    entries: entries.into(),
-                };
-                self.channels.load_table.send_replace(Some(table));
-            }
         }
     }
 

@@ -15,7 +15,9 @@ pub enum Event {
     /// A tail replaced the timeline: at start-up, after a long outage, or because the origins are
     /// a new cluster. History is loaded again. Within one cluster the sequence never decreases.
     TimelineReplaced { cursor: Cursor },
-    /// `records` were applied. The last one has `last_sequence`.
+    /// An edge has loaded or unloaded the stream. A loaded one may be listed up to its last record.
+    StreamReplaced { epoch: Epoch },
+    /// The timeline advanced to `last_sequence` by `records`, and by those that are local to unloaded streams.
     RecordsApplied {
         last_sequence: u64,
         records: Vec<Record>,
@@ -79,8 +81,8 @@ pub struct RelayState {
 /// The newest load reports of the edges in this edge's region, this edge included.
 #[derive(Clone, Debug)]
 pub struct LoadTable {
+    /// When a shield last confirmed `entries`.
     pub received_at: Instant,
-    /// A running edge's entry is at most about 1 s old. An entry is dropped after 10 s.
     pub entries: Arc<[LoadEntry]>,
 }
 

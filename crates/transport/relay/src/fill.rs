@@ -92,6 +92,18 @@ impl Fill {
         }
     }
 
+    /// Returns a copy of the joined bytes of `fills`, if all are complete.
+    pub fn join_complete_fills(fills: &[Arc<Self>], length: usize) -> Option<Bytes> {
+        let mut joined = Vec::with_capacity(length);
+        for fill in fills {
+            let State::Complete(bytes) = &fill.inner.lock().state else {
+                return None;
+            };
+            joined.extend_from_slice(bytes);
+        }
+        Some(joined.into())
+    }
+
     /// The bytes that can be read so far.
     pub fn count_bytes(&self) -> usize {
         match &self.inner.lock().state {
@@ -175,10 +187,16 @@ impl Fill {
             drop(inner);
             return self.wake_readers();
         }
-        let chunks = [chunks.as_slice(), &[chunk]].concat();
+        let (chunks, mut bytes) = (
+            chunks.clone(),
+            Vec::with_capacity(*byte_count + chunk.len()),
+        );
         drop(inner);
         // The copy also releases the receive buffers of which the chunks are slices.
-        let bytes = Bytes::from(chunks.concat());
+        for chunk in chunks.iter().chain([&chunk]) {
+            bytes.extend_from_slice(chunk);
+        }
+        let bytes = Bytes::from(bytes);
         let is_valid =
             bytes.len() == header.length as usize && Checksum::compute(&bytes) == header.checksum;
         self.set_result(if is_valid {

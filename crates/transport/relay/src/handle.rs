@@ -51,7 +51,7 @@ impl Relay {
     /// input for that engine. The handle's state is not updated.
     #[cfg(feature = "testing")]
     pub fn create_detached(shared: Arc<Shared>) -> (Self, impl FnMut() -> Option<Input>) {
-        let (channels, mut inputs) = Channels::new(Arc::default());
+        let (channels, mut inputs) = Channels::new();
         let relay = Self {
             shared,
             channels: channels.clone(),
@@ -104,7 +104,7 @@ impl Relay {
         fills
     }
 
-    /// Prefetches the stream for the next 30 s, and loads its history before that of others.
+    /// Loads and prefetches the stream for the next 30 s.
     pub fn request_stream(&self, epoch: Epoch) {
         self.channels.send_input(Input::StreamRequested(epoch));
     }
@@ -173,20 +173,12 @@ impl Relay {
         self.channels.state.subscribe()
     }
 
-    /// Sets the load report of this edge: at most [`crate::MAX_LOAD_REPORT_BYTES`]. With
-    /// `includes_all_regions`, the load table also has the edges of other regions.
-    pub fn set_load_report(&self, payload: &[u8], includes_all_regions: bool) {
-        let report = LoadReport {
-            region: self.channels.region.clone(),
-            payload: payload.into(),
-            requests_table: false,
-            includes_all_regions,
-        };
+    /// Sets the load report of this edge. The relay decides its `requests_table`.
+    pub fn set_load_report(&self, report: LoadReport) {
         self.channels.send_input(Input::LoadReported(report));
     }
 
-    /// Subscribes to the region's load reports. A table arrives about every 500 ms, or every 10 ms
-    /// times the number of edges in the region if that is longer.
+    /// Subscribes to the region's load reports. They are updated about every 200 ms.
     pub fn watch_load_table(&self) -> watch::Receiver<Option<LoadTable>> {
         self.channels.load_table.subscribe()
     }

@@ -23,7 +23,7 @@ pub use event::{Confirmation, Event, Freshness, LoadTable, PathState, RelayState
 pub use fill::{Fill, FillError, FillReader};
 pub use handle::Relay;
 pub use link::{Connector, Transport};
-pub use livetier_wire::{ClusterId, LoadEntry, MAX_LOAD_REPORT_BYTES, Priority};
+pub use livetier_wire::{ClusterId, LoadEntry, LoadReport, Priority};
 pub use shared::{Requester, Shared};
 
 /// Reads the clock of every relay: the monotonic clock, or Tokio's virtual clock in a paused test.

@@ -22,7 +22,7 @@ use futures::{
 use livetier_node::tls::HANDSHAKE_TIMEOUT;
 use livetier_timeline::TrackId;
 use livetier_wire::{
-    Cursor, Priority, Probe, WireError,
+    FeedRequest, LoadReplica, Priority, Probe, WireError,
     client::{Connection, Progress},
     is_padding,
 };
@@ -34,8 +34,10 @@ use tokio::{
 use tokio_util::{io::InspectReader, sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
+    LoadTable,
     driver::Channels,
     engine::{Input, LIVE_CONNECTION_COUNT, UpstreamId, select_live_connection},
+    read_clock,
 };
 
 /// The pause after a refused or lost connection.
@@ -77,7 +79,7 @@ pub(crate) struct Link {
 
 pub(crate) enum Command {
     SendProbe(Probe),
-    OpenFeed(Option<Cursor>),
+    OpenFeed(FeedRequest),
     CloseFeed,
     SetReconnecting(bool),
 }
@@ -249,9 +251,17 @@ impl LinkTask {
         });
         let (mut probes, answers) = control.open_probes().await?;
         let mut answers: BoxFuture<Result<Connections, WireError>> = Box::pin(async {
-            let mut answers = answers.await?;
+            let (mut answers, mut loads) = (answers.await?, LoadReplica::default());
             loop {
-                let input = Input::ProbeAnswered(self.id, answers.read_message().await?);
+                let mut answer = answers.read_message().await?;
+                // The engine only needs to know that there was an update.
+                if let Some(update) = &mut answer.load_update {
+                    self.channels.load_table.send_replace(Some(LoadTable {
+                        received_at: read_clock(),
+                        entries: loads.apply_update(std::mem::take(update)),
+                    }));
+                }
+                let input = Input::ProbeAnswered(self.id, answer);
                 self.channels.forward_input(input, Priority::Live).await;
             }
         });
@@ -286,8 +296,8 @@ impl LinkTask {
                             .for_each(Connection::request_progress_check);
                     }
                 }
-                Command::OpenFeed(cursor) => {
-                    (feed, is_followed) = (self.forward_feed(control, cursor).boxed(), true)
+                Command::OpenFeed(request) => {
+                    (feed, is_followed) = (self.forward_feed(control, request).boxed(), true)
                 }
                 Command::CloseFeed => (feed, is_followed) = (std::future::pending().boxed(), false),
                 Command::SetReconnecting(true) => {
@@ -436,9 +446,9 @@ impl LinkTask {
     async fn forward_feed<T>(
         &self,
         control: &Connection,
-        cursor: Option<Cursor>,
+        request: FeedRequest,
     ) -> Result<T, WireError> {
-        let mut feed = control.open_feed(cursor).await?;
+        let mut feed = control.open_feed(&request).await?;
         loop {
             let input = Input::FeedReceived(self.id, feed.read_message().await?);
             self.channels.forward_input(input, Priority::Live).await;

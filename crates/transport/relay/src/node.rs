@@ -34,7 +34,6 @@ impl RelayOptions {
             } else {
                 RelayRole::Edge
             },
-            region: node.region.as_str().into(),
             upstreams: list_upstreams(&context.config(), node),
             connector: Arc::new(move |name| Box::pin(connect_with_tcp(tcp_context.clone(), name))),
             quic_connector: Arc::new(move |name| {
@@ -72,15 +71,9 @@ pub(crate) fn attach_to_node(relay: &Relay, context: &NodeContext) {
     });
 }
 
-/// Rotates each group of upstreams by the node's index. A region's edges then spread evenly over
-/// its shields, and its shields prefer different origins.
+/// A shield rotates each group of upstreams by its index, so a region's shields prefer different origins.
 fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
-    let mut siblings: Vec<_> = config.nodes_with_role(node.role).collect();
-    siblings.sort_by_key(|sibling| (&sibling.region, &sibling.provider));
-    let node_index = siblings
-        .iter()
-        .position(|sibling| sibling.name == node.name)
-        .unwrap_or(0);
+    let node_index = config.find_sibling_index(node).unwrap_or(0);
     let is_shield = node.role == Role::Shield;
     let origins = config
         .nodes_with_role(Role::Origin)
@@ -106,7 +99,9 @@ fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
     let specs = groups
         .into_iter()
         .flat_map(|(mut group, is_peer, is_remote)| {
-            if !(is_peer && is_remote) {
+            if !is_shield {
+                config.sort_shields(node, &mut group);
+            } else if !is_remote {
                 let rotation = node_index % group.len().max(1);
                 group.rotate_left(rotation);
             }
@@ -164,10 +159,7 @@ async fn resolve_node(
 fn fill_status(relay: &Relay, status: &mut NodeStatus) {
     relay.read_timeline(|_, timeline| {
         status.sequence = Some(timeline.sequence());
-        status.streams = timeline
-            .streams()
-            .map(|stream| stream.name.to_string())
-            .collect();
+        status.streams = timeline.iter_names().map(|name| name.to_string()).collect();
     });
     let confirmation = relay.get_state().freshness.confirmation;
     status.lag_ms =

@@ -99,6 +99,12 @@ impl Shared {
         self.cache.lock().find_fill(key)
     }
 
+    /// Returns the indices of those of `part_count` parts from `key` on that are neither complete nor
+    /// in progress. Starts no fill.
+    pub fn list_missing_indices(&self, key: PartKey, part_count: usize) -> Vec<u64> {
+        self.cache.lock().list_missing_indices(key, part_count)
+    }
+
     /// Whether the part is complete in memory. It does not count as a use of the part.
     pub fn contains_part(&self, key: PartKey) -> bool {
         self.cache.lock().get_header(key).is_some()

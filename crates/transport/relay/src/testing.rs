@@ -382,7 +382,6 @@ pub fn build_relay_options(role: RelayRole, upstreams: &[Arc<ScriptedUpstream>])
     let first_name = upstreams.first().map(|upstream| upstream.name.clone());
     RelayOptions {
         role,
-        region: "local".into(),
         upstreams: upstreams
             .iter()
             .map(|upstream| UpstreamSpec {

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use livetier_relay::{
-    FillError, PathState, Priority, Relay, RelayRole,
+    FillError, LoadReport, PathState, Priority, Relay, RelayRole, Requester,
     testing::{ProbeMode, ScriptedUpstream, build_definition, build_relay_options, wait_until},
 };
 use livetier_sequencer::Command;
@@ -106,12 +106,12 @@ async fn history_is_loaded_within_one_second_although_the_best_upstream_withhold
 }
 
 #[tokio::test(start_paused = true)]
-async fn rewinds_beyond_32_go_to_the_second_followed_upstream() {
+async fn shield_sends_rewinds_beyond_32_to_its_second_followed_origin() {
     let upstreams = [0; 3].map(|_| create_upstream(1, 0));
     let [key, ..] = upstreams
         .each_ref()
         .map(|upstream| publish_parts(upstream, 100));
-    let relay = start_warm_edge(&upstreams.each_ref()).await;
+    let relay = start_warm_relay(RelayRole::Shield, &upstreams.each_ref()).await;
     sleep(Duration::from_secs(1)).await;
     let keys = (0..70).map(|index| PartKey { index, ..key });
     for fill in Vec::from_iter(
@@ -124,6 +124,44 @@ async fn rewinds_beyond_32_go_to_the_second_followed_upstream() {
         upstreams.map(|upstream| keys.clone().map(|key| upstream.count_fetches(key)).sum());
     // The parts of a segment stay together.
     assert_eq!(fetch_counts, [36, 34, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn edges_ask_the_same_shield_for_each_segment_of_a_burst() {
+    let upstreams = [0; 4].map(|_| create_upstream(1, 0));
+    let [key, ..] = (upstreams.each_ref()).map(|upstream| publish_parts(upstream, 6 * 1010));
+    let segment_keys = (0..1000).map(|msn| PartKey {
+        index: 6 * msn,
+        ..key
+    });
+    for edge_index in 0..4 {
+        let mut options = build_relay_options(RelayRole::Edge, &upstreams);
+        options.upstreams.rotate_left(edge_index);
+        let (relay, _) = Relay::start(options);
+        wait_for_timeline(&relay, &upstreams[0]).await;
+        sleep(Duration::from_secs(1)).await;
+        let request_segment =
+            |key| relay.get_parts(key, 6, Priority::Rewind, Requester::Downstream, None);
+        for fill in Vec::from_iter(segment_keys.clone().flat_map(request_segment)) {
+            fill.wait_for_result().await.unwrap();
+        }
+    }
+    let segment_counts = upstreams.map(|upstream| {
+        (segment_keys.clone())
+            .filter(|key| upstream.count_fetches(*key) > 0)
+            .count()
+    });
+    // Each edge sends its first segments to its best shield.
+    assert!(
+        segment_counts
+            .iter()
+            .all(|count| (200..300).contains(count)),
+        "{segment_counts:?}"
+    );
+    assert!(
+        segment_counts.iter().sum::<usize>() < 1050,
+        "{segment_counts:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -216,14 +254,11 @@ async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
         (scripts, relay.get_part(key, Priority::Rewind))
     }));
     sleep(Duration::from_secs(1)).await;
-    for upstream in upstreams {
-        assert_eq!(
-            keys.clone()
-                .map(|key| upstream.count_fetches(key))
-                .sum::<usize>(),
-            10
-        );
-    }
+    let [first_count, second_count]: [usize; 2] =
+        upstreams.map(|upstream| keys.clone().map(|key| upstream.count_fetches(key)).sum());
+    assert_eq!(first_count + second_count, 20);
+    // The hash decides, until one shield has twice as many as the other.
+    assert!(first_count.max(second_count) <= 2 * first_count.min(second_count) + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -267,12 +302,16 @@ async fn next_parts_of_60_requested_streams_are_held_and_fetched_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cold_node_beside_1000_idle_streams_prefetches_only_4_and_lists_all() {
+async fn cold_node_beside_1000_idle_streams_prefetches_only_one_and_knows_all() {
     for role in [RelayRole::Edge, RelayRole::Shield] {
         let (upstream, keys) = create_upstream_with_streams(1000);
         let relay = start_warm_relay(role, &[&upstream]).await;
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(upstream.get_fetches().len(), 4 * 3);
+        assert_eq!(upstream.get_fetches().len(), 3);
+        let name_count = relay.read_timeline(|_, timeline| timeline.iter_names().count());
+        assert_eq!(name_count, Some(1000));
+        keys.iter().for_each(|key| relay.request_stream(key.epoch));
+        sleep(Duration::from_secs(1)).await;
         for key in keys {
             assert_eq!(relay.get_held_end(key.epoch, key.track), Some(1));
         }
@@ -290,11 +329,12 @@ async fn edge_prefetches_a_stream_from_its_request_until_its_idle_timeout() {
     let is_next_part_prefetched = async || {
         let key = publish_stream_part(&upstream, index);
         sleep(Duration::from_millis(10)).await;
+        let is_prefetched = upstream.count_fetches(key) > 0 && relay.contains_part(key);
         assert_eq!(
             relay.get_held_end(key.epoch, key.track),
-            Some(key.index + 1)
+            is_prefetched.then_some(key.index + 1)
         );
-        upstream.count_fetches(key) > 0 && relay.contains_part(key)
+        is_prefetched
     };
     assert!(!is_next_part_prefetched().await);
     relay.request_stream(keys[index].epoch);
@@ -306,15 +346,19 @@ async fn edge_prefetches_a_stream_from_its_request_until_its_idle_timeout() {
     }
     sleep(Duration::from_secs(2)).await;
     assert!(!is_next_part_prefetched().await);
+    assert!(!relay.contains_part(keys[index]));
 }
 
 #[tokio::test(start_paused = true)]
-async fn shield_prefetches_every_published_stream_once_across_idle_periods() {
-    let (upstream, _) = create_upstream_with_streams(10);
+async fn shield_fetches_each_part_once_across_idle_periods() {
+    let (upstream, first_keys) = create_upstream_with_streams(10);
     let relay = start_warm_relay(RelayRole::Shield, &[&upstream]).await;
     for _ in 0..2 {
-        let keys = Vec::from_iter((0..10).map(|index| publish_stream_part(&upstream, index)));
+        (first_keys.iter()).for_each(|key| relay.request_stream(key.epoch));
         sleep(Duration::from_secs(40)).await;
+        // The fetches that were held when the streams became idle are still open.
+        let keys = Vec::from_iter((0..10).map(|index| publish_stream_part(&upstream, index)));
+        sleep(Duration::from_secs(1)).await;
         for key in keys {
             assert!(relay.contains_part(key));
             assert_eq!(upstream.count_fetches(key), 1);
@@ -484,7 +528,11 @@ async fn end_cancels_held_fills_and_deletion_drops_cached_parts() {
 #[tokio::test(start_paused = true)]
 async fn load_report_returns_in_the_table() {
     let relay = start_warm_edge(&[&create_upstream(1, 0)]).await;
-    relay.set_load_report(b"busy", false);
+    relay.set_load_report(LoadReport {
+        status: [1].into(),
+        load: [2, 3].into(),
+        ..LoadReport::default()
+    });
     let table = relay
         .watch_load_table()
         .wait_for(Option::is_some)
@@ -492,7 +540,8 @@ async fn load_report_returns_in_the_table() {
         .unwrap()
         .clone()
         .unwrap();
-    assert_eq!(&*table.entries[0].payload, b"busy");
+    assert_eq!(table.entries[0].status.as_deref(), Some(&[1][..]));
+    assert_eq!(*table.entries[0].load, [2, 3]);
 }
 
 fn create_upstream(cluster: u64, part_count: usize) -> Arc<ScriptedUpstream> {

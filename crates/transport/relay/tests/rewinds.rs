@@ -176,6 +176,41 @@ async fn edge_sends_overloaded_shields_few_requests_until_their_retry_after_ends
 }
 
 #[tokio::test(start_paused = true)]
+async fn edge_sends_overloaded_shields_every_request_of_a_much_smaller_track() {
+    let upstream = ScriptedUpstream::new();
+    upstream.create_stream("final", build_definition(2));
+    let publish_parts = |track, length| {
+        let publish_part = |_| upstream.publish_next_part("final", track, vec![0; length].into());
+        Vec::from_iter((0..6 * 120).map(publish_part))
+    };
+    let (video_keys, audio_keys) = (publish_parts("v0", 1000), publish_parts("v1", 10));
+    let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
+    let (relay, _) = Relay::start(options);
+    sleep(Duration::from_secs(2)).await;
+    let request_segment =
+        |key| relay.get_parts(key, 6, Priority::Rewind, Requester::Downstream, None);
+    let (mut video_fills, mut audio_fills) = (Vec::new(), Vec::new());
+    for index in (0..600).step_by(6) {
+        upstream.script_refusal(video_keys[index], FetchError::OVERLOADED);
+        video_fills.extend(request_segment(video_keys[index]));
+        sleep(Duration::from_millis(1)).await;
+        if index >= 60 {
+            audio_fills.extend(request_segment(audio_keys[index]));
+        }
+    }
+    for fill in audio_fills {
+        assert!(fill.wait_for_result().await.is_ok());
+    }
+    let video_keys = video_keys[..600].iter().step_by(6);
+    assert!(
+        video_keys
+            .map(|key| upstream.count_fetches(*key))
+            .sum::<usize>()
+            < 10
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn edge_cancels_the_whole_request_of_a_started_segment_that_has_no_reader() {
     let fixture = Fixture::start(RelayRole::Edge, 100).await;
     let script = fixture.upstreams[0].script_fetch(fixture.get_key(0));
@@ -185,6 +220,28 @@ async fn edge_cancels_the_whole_request_of_a_started_segment_that_has_no_reader(
     drop(fills);
     sleep(Duration::from_millis(300)).await;
     assert!((0..6).all(|index| fixture.relay.find_fill(fixture.get_key(index)).is_none()));
+}
+
+/// A viewer requests a part that the backfill is already fetching, and no other upstream can take a hedge.
+#[tokio::test(start_paused = true)]
+async fn late_part_that_was_raised_to_live_priority_does_not_pause_its_own_fetch() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let fixture = Fixture::start(role, 100).await;
+        fixture.upstreams[1].set_running(false);
+        let script = fixture.upstreams[0].script_fetch(fixture.get_key(0));
+        let _backfill = fixture.relay.get_part(fixture.get_key(0), Priority::Join);
+        sleep(Duration::from_millis(10)).await;
+        let fill = fixture.relay.get_part(fixture.get_key(0), Priority::Live);
+        // A node pauses only while live bytes arrive.
+        for index in 1..=8 {
+            sleep(Duration::from_millis(30)).await;
+            let key = fixture.get_key(index);
+            assert_complete(vec![fixture.relay.get_part(key, Priority::Live)]).await;
+        }
+        script.send_chunk(build_part(0));
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(fill.get_result(), Some(Ok(build_part(0))), "{role:?}");
+    }
 }
 
 impl Fixture {

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use livetier_timeline::{PartKey, Record, Timeline, TrackChange};
+use livetier_timeline::{Epoch, PartKey, Record, Timeline, TrackChange};
 use tokio::sync::{Notify, futures::Notified, watch};
 
-use crate::{ClusterId, Cursor, FeedMessage};
+use crate::{ClusterId, Cursor, Demand, FeedMessage};
 
 /// About 2 minutes of 50 reference streams. A follower that is further behind receives a tail.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
@@ -17,6 +17,7 @@ const BUCKET_COUNT: usize = 1024;
 pub struct Backlog {
     window: watch::Sender<Window>,
     buckets: Box<[Notify]>,
+    demand: Demand,
 }
 
 #[derive(Default)]
@@ -32,6 +33,7 @@ impl Default for Backlog {
         Self {
             window: watch::Sender::default(),
             buckets: (0..BUCKET_COUNT).map(|_| Notify::new()).collect(),
+            demand: Demand::default(),
         }
     }
 }
@@ -47,6 +49,12 @@ impl Backlog {
         if self.window.borrow().get_last_sequence() != previous_sequence {
             self.reset_to(previous_sequence);
         }
+        let changes_live_streams = |record: &Record| {
+            record.find_local_epoch().is_none() || matches!(record, Record::StreamEnded { .. })
+        };
+        if records.iter().any(changes_live_streams) {
+            self.demand.expire_standby();
+        }
         self.window
             .send_modify(|window| window.append_records(records));
         for (key, _) in records.iter().filter_map(Record::as_part) {
@@ -57,6 +65,7 @@ impl Backlog {
     /// Drops all records. Call it whenever a timeline at `sequence` becomes readable without
     /// [`Self::append_records`]: at start-up, and after a snapshot is installed.
     pub fn reset_to(&self, sequence: u64) {
+        self.demand.expire_standby();
         self.window.send_replace(Window {
             base_sequence: sequence,
             ..Window::default()
@@ -89,6 +98,32 @@ impl Backlog {
         })
     }
 
+    /// What the source's feeds have subscribed to.
+    pub fn demand(&self) -> &Demand {
+        &self.demand
+    }
+
+    /// Returns the next batch after `sequence` without the records that are local to other streams than
+    /// the selected ones, and the sequence at which it ends. `None` means that those records were dropped.
+    pub(crate) fn select_records(
+        &self,
+        sequence: u64,
+        is_selected: impl Fn(Epoch) -> bool,
+    ) -> Option<(Vec<(u64, Record)>, u64)> {
+        let window = self.window.borrow();
+        let (mut records, mut end_sequence) = (Vec::new(), sequence);
+        for record in window.iter_after(sequence)? {
+            end_sequence += 1;
+            if record.find_local_epoch().is_none_or(&is_selected) {
+                records.push((end_sequence, record.clone()));
+            }
+            if records.len() == MAX_BATCH_RECORDS {
+                break;
+            }
+        }
+        Some((records, end_sequence))
+    }
+
     pub(crate) fn watch_records(&self) -> watch::Receiver<Window> {
         self.window.subscribe()
     }
@@ -107,15 +142,17 @@ impl Window {
     /// Returns the next batch after `sequence`, which is empty if the follower is level or ahead.
     /// `None` means that those records were dropped.
     fn read_after(&self, sequence: u64) -> Option<Vec<Record>> {
-        let offset = sequence.checked_sub(self.base_sequence)?;
-        let start = offset.min(self.records.len() as u64) as usize;
         Some(
-            self.records
-                .range(start..)
+            self.iter_after(sequence)?
                 .take(MAX_BATCH_RECORDS)
                 .cloned()
                 .collect(),
         )
+    }
+
+    fn iter_after(&self, sequence: u64) -> Option<impl Iterator<Item = &Record>> {
+        let offset = sequence.checked_sub(self.base_sequence)?;
+        Some((self.records).range(offset.min(self.records.len() as u64) as usize..))
     }
 
     fn get_last_sequence(&self) -> u64 {

@@ -27,8 +27,8 @@ use tokio::{
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 
 use crate::{
-    Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER, OVERLOAD_HEADER,
-    PARTS_HEADER, PartHeader, Probe, ProbeAnswer, WireError,
+    FeedMessage, FeedRequest, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
+    OVERLOAD_HEADER, PARTS_HEADER, PartHeader, Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
     padding::PaddedTransport,
@@ -121,9 +121,9 @@ impl Connection {
     /// Follows the records after `cursor`. Without a cursor, the first message is a tail.
     pub async fn open_feed(
         &self,
-        cursor: Option<Cursor>,
+        request: &FeedRequest,
     ) -> Result<MessageReader<FeedMessage>, WireError> {
-        read_messages(self.post_message("/v1/feed", &cursor).await?).await
+        read_messages(self.post_message("/v1/feed", request).await?).await
     }
 
     /// Opens a probe stream. Probes can be sent before the future of the answers has completed.

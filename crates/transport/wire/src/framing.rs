@@ -13,8 +13,10 @@ use tokio_util::{
 
 use crate::WireError;
 
-/// The limit for probes, cursors and history requests.
+/// The limit for probes and history requests.
 pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 10;
+/// A subscription takes up to 18 bytes for each stream.
+pub(crate) const MAX_FEED_REQUEST_BYTES: usize = 128 << 10;
 /// The limit for the other messages. A tail, with all initialization sections, is the largest.
 pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
 

@@ -8,6 +8,8 @@ mod callers;
 pub mod client;
 mod congestion;
 mod connection_map;
+mod demand;
+mod feed;
 mod fetch;
 mod framing;
 mod load;
@@ -23,11 +25,13 @@ mod source;
 
 pub use backlog::Backlog;
 pub use connection_map::ConnectionMap;
+pub use demand::Demand;
+pub use feed::Feed;
 pub use fetch::{FetchError, FetchRequest, MAX_FETCH_PARTS, PartBody, PartHeader, Priority};
-pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
+pub use load::{LoadEntry, LoadReplica, LoadReport, LoadUpdate, MAX_LOAD_REPORT_NUMBERS};
 pub use message::{
-    AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer,
-    ProbeError,
+    AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, FeedRequest, HistoryRequest, Probe,
+    ProbeAnswer, ProbeError, Selection, Subscription,
 };
 pub use padding::is_padding;
 pub use precedence::RewindPause;

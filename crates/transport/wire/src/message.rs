@@ -1,9 +1,11 @@
 //! The messages of feeds, probes and history requests.
 
-use livetier_timeline::{Checksum, Epoch, PartKey, PartLookup, Record, Timeline, TrackId};
+use std::collections::BTreeSet;
+
+use livetier_timeline::{Checksum, Epoch, PartKey, PartLookup, Record, Stream, Timeline, TrackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{LoadEntry, LoadReport};
+use crate::{LoadReport, LoadUpdate};
 
 /// A random number chosen when the origins form a cluster, and again when they may have lost
 /// records. Sequences of different clusters are unrelated.
@@ -71,6 +73,38 @@ pub enum ProbeError {
     NoLeaderAtMajority,
 }
 
+/// Opens a feed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FeedRequest {
+    /// Without one, the feed begins with a tail.
+    pub cursor: Option<Cursor>,
+    /// Without one, the feed has all streams.
+    pub subscription: Option<Subscription>,
+}
+
+/// The streams whose records an edge needs. If it has neither a cursor nor a stream, it gets the standby stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub streams: BTreeSet<Epoch>,
+    /// Those of `streams` that the edge has not loaded.
+    pub missing: BTreeSet<Epoch>,
+    /// Those of `streams` that viewers request, which the source therefore prefetches.
+    pub watched: BTreeSet<Epoch>,
+}
+
+/// The records of a subscribed feed from `after` up to `end_sequence`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Selection {
+    pub after: Cursor,
+    pub end_sequence: u64,
+    /// All but those that are local to other streams, each with its sequence.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub records: Vec<(u64, Record)>,
+    /// The tails of the subscription's missing streams, as of `end_sequence`. They are sent once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub streams: Vec<Stream>,
+}
+
 /// One message of a feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedMessage {
@@ -81,6 +115,14 @@ pub enum FeedMessage {
     },
     /// The records that directly follow `after`.
     Records { after: Cursor, records: Vec<Record> },
+    /// Begins a feed with a subscription, and is repeated when `standby` changes. Tails load only `streams`.
+    Subscribed {
+        streams: BTreeSet<Epoch>,
+        /// See [`crate::Demand::find_standby_stream`].
+        standby: Option<Epoch>,
+    },
+    /// Takes the place of `Records` in a feed with a subscription.
+    Selection(Selection),
 }
 
 /// Asks what is committed now.
@@ -94,6 +136,7 @@ pub struct Probe {
     pub pauses_rewinds: bool,
     /// What the caller, or a node behind it, has applied.
     pub applied: Option<AppliedPrefix>,
+    #[serde(rename = "report", default, skip_serializing_if = "Option::is_none")]
     pub load: Option<LoadReport>,
 }
 
@@ -104,7 +147,8 @@ pub struct ProbeAnswer {
     pub commit: Commit,
     /// The time between the probe's arrival and this answer. The remainder is the link's delay.
     pub held_us: u32,
-    pub load_table: Option<Vec<LoadEntry>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_update: Option<LoadUpdate>,
 }
 
 /// Asks for the segments of one track that end just before `before_msn`.

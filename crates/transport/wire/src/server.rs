@@ -1,6 +1,7 @@
 //! The listener of an origin or a shield.
 
 use std::{
+    collections::BTreeMap,
     future::poll_fn,
     io::{self, ErrorKind},
     net::SocketAddr,
@@ -73,6 +74,11 @@ impl<S: Source> Server<S> {
         })
     }
 
+    /// Returns the members of pools that report to this server, each with its port offset.
+    pub fn list_pool_members(&self) -> BTreeMap<String, u16> {
+        self.loads.lock().list_pool_members(Instant::now().into())
+    }
+
     /// Serves `listener`, and QUIC at the same address, with mutual TLS until shutdown. Then it gives
     /// transfers 2 s to finish.
     pub async fn serve_listener(self: Arc<Self>, listener: TcpListener, tls: NodeTls) {
@@ -134,7 +140,11 @@ impl<S: Source> Server<S> {
         transport: impl AsyncRead + AsyncWrite + Unpin,
         mut caller: Caller,
     ) -> Result<(), WireError> {
-        caller.rewind_pause = self.callers.lock().get_rewind_pause(&caller.name);
+        let closed = CancellationToken::new();
+        let _close_guard = closed.drop_guard_ref();
+        let request_permits;
+        (request_permits, caller.rewind_pause) =
+            (self.callers.lock()).register_connection(&caller.name, closed.clone());
         let has_rewinds = Arc::<AtomicBool>::default();
         let is_padded = Arc::<AtomicBool>::default();
         let transport = PaddedTransport::new(transport, is_padded.clone());
@@ -150,16 +160,11 @@ impl<S: Source> Server<S> {
             .handshake(transport)
             .await?;
         let ping_pong = connection.ping_pong().ok_or(WireError::Closed)?;
-        let closed = CancellationToken::new();
-        let _close_guard = closed.drop_guard_ref();
-        let request_permits = self
-            .callers
-            .lock()
-            .register_connection(&caller.name, closed.clone());
         let session = Arc::new(Session {
             server: self,
             caller,
             request_permits,
+            answered_cursor: Default::default(),
         });
         let requests = async {
             let mut shutdown = pin!(session.server.shutdown.cancelled().fuse());
@@ -190,9 +195,10 @@ impl<S: Source> Server<S> {
                     }
                 }
                 let session = session.clone();
-                tokio::spawn(
-                    async move { session.handle_request(request, fetch, responder).await },
-                );
+                // The runtime would copy the large future several times.
+                tokio::spawn(Box::pin(async move {
+                    session.handle_request(request, fetch, responder).await
+                }));
             }
             Ok(())
         };

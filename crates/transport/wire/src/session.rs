@@ -8,18 +8,25 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
 use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_timeline::Segment;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 
 use crate::{
-    Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
-    MAX_LOAD_REPORT_BYTES, OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe, ProbeAnswer,
-    Server, Source, Tier, WireError,
-    framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
+    Caller, CallerRole, Cursor, Feed, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
+    LoadReport, OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe, ProbeAnswer, Server,
+    Source, Tier, WireError,
+    framing::{
+        MAX_FEED_REQUEST_BYTES, MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset,
+        send_bytes,
+    },
+    load::LoadSubscriber,
 };
 
 const CLUSTER_MISMATCH_DELAY: Duration = Duration::from_secs(1);
@@ -36,6 +43,8 @@ pub(crate) struct Session<S> {
     pub(crate) server: Arc<Server<S>>,
     pub(crate) caller: Caller,
     pub(crate) request_permits: Arc<Semaphore>,
+    /// The highest in an answer to a probe. The caller's feed is on the same connection.
+    pub(crate) answered_cursor: watch::Sender<Option<Cursor>>,
 }
 
 impl<S: Source> Session<S> {
@@ -97,24 +106,30 @@ impl<S: Source> Session<S> {
         mut responder: Responder,
         version: u16,
     ) -> Result<(), WireError> {
-        let mut cursor: Option<Cursor> = MessageReader::new(body, MAX_REQUEST_BYTES)
+        let request = MessageReader::new(body, MAX_FEED_REQUEST_BYTES)
             .read_message()
             .await?;
         let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
-        let source = &self.server.source;
-        let mut changes = source.backlog().watch_records();
+        let (source, backlog) = (&self.server.source, self.server.source.backlog());
+        let mut feed = Feed::new(request, backlog);
+        let (mut records, mut answers) =
+            (backlog.watch_records(), self.answered_cursor.subscribe());
         loop {
+            let answered = *answers.borrow_and_update();
             let message = source.read_timeline(|cluster, timeline| {
-                source
-                    .backlog()
-                    .get_feed_message(cluster, timeline, &mut cursor)
+                feed.poll_message(backlog, cluster, timeline, answered)
             });
-            match message.flatten() {
-                Some(message) => send_bytes(&mut stream, encode_message(&message)?, false).await?,
-                None => run_until_reset(&mut stream, changes.changed())
-                    .await?
-                    .map_err(|_| WireError::Closed)?,
+            if let Some(message) = message.flatten() {
+                send_bytes(&mut stream, encode_message(&message)?, false).await?;
+                continue;
             }
+            let change = async {
+                tokio::select! {
+                    result = records.changed() => result,
+                    result = answers.changed() => result,
+                }
+            };
+            (run_until_reset(&mut stream, change).await?).map_err(|_| WireError::Closed)?;
         }
     }
 
@@ -126,33 +141,36 @@ impl<S: Source> Session<S> {
     ) -> Result<(), WireError> {
         let mut probes = MessageReader::new(body, MAX_REQUEST_BYTES);
         let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
-        let mut answers = FuturesUnordered::new();
+        let (mut answers, mut subscriber) = (FuturesUnordered::new(), LoadSubscriber::default());
         loop {
             tokio::select! {
                 probe = probes.read_message(), if answers.len() < MAX_PENDING_PROBES => {
-                    let probe: Probe = probe?;
+                    let mut probe: Probe = probe?;
                     self.caller.rewind_pause.apply_probe(probe.pauses_rewinds);
-                    answers.push(self.answer_probe(probe));
+                    let requests_table = probe.load.take().is_some_and(|report| self.record_report(report));
+                    answers.push(self.answer_probe(probe).map(move |answer| (answer, requests_table)));
                 }
-                Some(answer) = answers.next() => {
+                Some((mut answer, requests_table)) = answers.next() => {
+                    // Answers change their order, and updates must not.
+                    if requests_table {
+                        let (loads, now) = (self.server.loads.lock(), Instant::now().into());
+                        answer.load_update = loads.create_update(&self.caller.name, &mut subscriber, now);
+                    }
                     send_bytes(&mut stream, encode_message(&answer)?, false).await?;
                 }
             }
         }
     }
 
+    /// Returns whether `report` requests an update of the table.
+    fn record_report(&self, report: LoadReport) -> bool {
+        let (mut loads, requests_table) = (self.server.loads.lock(), report.requests_table);
+        loads.record_report(&self.caller.name, report, Instant::now().into());
+        requests_table
+    }
+
     async fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
         let arrived_at = Instant::now();
-        let load_table = probe
-            .load
-            .filter(|report| report.payload.len() <= MAX_LOAD_REPORT_BYTES)
-            .and_then(|report| {
-                self.server.loads.lock().exchange_report(
-                    &self.caller.name,
-                    report,
-                    arrived_at.into(),
-                )
-            });
         let mut commit = self
             .server
             .source
@@ -169,6 +187,15 @@ impl<S: Source> Session<S> {
                 .report_lost_records(committed.cluster, applied)
                 .and(commit);
         }
+        if let Ok(cursor) = commit {
+            self.answered_cursor.send_if_modified(|answered| {
+                let is_higher = answered.is_none_or(|previous| {
+                    previous.cluster != cursor.cluster || previous.sequence < cursor.sequence
+                });
+                *answered = is_higher.then_some(cursor).or(*answered);
+                is_higher
+            });
+        }
         let held_us = arrived_at
             .elapsed()
             .as_micros()
@@ -178,7 +205,7 @@ impl<S: Source> Session<S> {
             id: probe.id,
             commit,
             held_us,
-            load_table,
+            load_update: None,
         }
     }
 
@@ -244,7 +271,9 @@ impl<S: Source> Session<S> {
             let message = format!("offset {offset} is not below the part's length {length}");
             return send_refusal(&mut responder, StatusCode::RANGE_NOT_SATISFIABLE, message);
         }
-        let (mut length, mut parts) = (length as usize, body.header.to_string());
+        let mut parts = String::with_capacity(44 * (body.following_headers.len() + 1));
+        let mut length = length as usize;
+        let _ = write!(parts, "{}", body.header);
         for header in &body.following_headers {
             length += header.length as usize;
             let _ = write!(parts, ",{header}");

@@ -2,7 +2,7 @@
 //!
 //! dash.js then schedules no further reload. Only an expiry event starts one, and events fire on
 //! the playback position. So a reloaded or steered manifest predicts segments with which playback
-//! can go on, and has expiry events throughout them. See `journal/m2-dash-timeline.md`.
+//! can go on, and has expiry events throughout them. See `journal/bugs/m2-dash-timeline.md`.
 
 use super::periods::{Period, TrackRun};
 
@@ -69,7 +69,7 @@ pub(super) fn write_predicted_segments(text: &mut String, run: &TrackRun) {
 /// Adds a segment after the end of `period`, which dash.js therefore never requests.
 ///
 /// That keeps it from preloading the next period, after which it would wait through the outage in real
-/// time. It stalls and seeks instead. See `journal/v3-dash-js-encoder-outage.md`.
+/// time. It stalls and seeks instead. See `journal/bugs/v3-dash-js-encoder-outage.md`.
 pub(super) fn write_unreachable_segment(text: &mut String, period: &Period) {
     let time_us = period.decode_time_us + period.duration_us + i64::from(FORECAST_DURATION_US);
     append!(
@@ -81,7 +81,7 @@ pub(super) fn write_unreachable_segment(text: &mut String, period: &Period) {
 /// Returns a service location that changes with the manifest's `version`.
 ///
 /// A predicted segment that becomes a gap gets 404. dash.js then blacklists the service location, and
-/// stops loading if it has no other. See `journal/v20-dash-js-freezes-on-predicted-gap.md`.
+/// stops loading if it has no other. See `journal/bugs/v20-dash-js-freezes-on-predicted-gap.md`.
 pub(super) fn format_versioned_location(version: u128) -> String {
     format!("_version.{version}")
 }

@@ -2,7 +2,7 @@
 //!
 //! A manifest lists each segment that has begun, at its true time, and no other. The URL in its
 //! `Location` is held until the next segment begins, as a blocking reload is in HLS. See
-//! `journal/m2-dash-timeline.md`.
+//! `journal/bugs/m2-dash-timeline.md`.
 
 mod adaptation;
 mod events;
@@ -45,12 +45,12 @@ pub struct DashOptions<'a> {
     /// ignores the segments of a manifest that turns static.
     pub has_seen_end: bool,
     /// The player gets an ended stream's duration in a dynamic manifest before the static one. Shaka
-    /// needs that, and dash.js must not get it. See `journal/v24-shaka-dash-end.md`.
+    /// needs that, and dash.js must not get it. See `journal/bugs/v24-shaka-dash-end.md`.
     pub requests_duration: bool,
     /// The presentation time of the live edge.
     pub clock_us: i64,
     /// The player can seek in a `SegmentTimeline` that does not start at time 0. GStreamer cannot,
-    /// and gets a nominal duration instead. See `journal/v19-gstreamer-live-dash.md`.
+    /// and gets a nominal duration instead. See `journal/bugs/v19-gstreamer-live-dash.md`.
     pub reads_live_timeline: bool,
 }
 
@@ -135,8 +135,12 @@ fn render_periods(
         adaptation::write_adaptation_sets(&mut text, stream, period, recovery);
         text.push_str(" </Period>\n");
     }
+    let last = periods.last()?;
     Some(RenderedPeriods {
-        end_us: periods.last()?.end_us(),
+        end_us: match stream.ended && presentation == Presentation::Live {
+            true => last.get_common_end_us(),
+            false => last.end_us(),
+        },
         text: Fragment::new(text),
     })
 }

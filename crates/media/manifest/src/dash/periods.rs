@@ -152,7 +152,7 @@ fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
 }
 
 /// Whether `period` has only audio or only video, while a track of the other kind has had too few gaps
-/// to be dead. dash.js would never load that kind. See `journal/v20-dash-js-freezes-on-predicted-gap.md`.
+/// to be dead. dash.js would never load that kind. See `journal/bugs/v20-dash-js-freezes-on-predicted-gap.md`.
 fn awaits_kind(stream: &StreamListing, period: &Period) -> bool {
     let has_kind = |kind| period.tracks.iter().any(|run| run.definition.kind == kind);
     let is_young =
@@ -365,6 +365,16 @@ impl Period<'_> {
 
     pub fn end_us(&self) -> i64 {
         self.start_us + self.duration_us
+    }
+
+    /// Returns the millisecond that the audio and the video both reach, if they end close together. A Shaka
+    /// that has played the stream live ends only if the last segment of each reaches the duration.
+    pub fn get_common_end_us(&self) -> i64 {
+        let playable_us = self.get_playable_duration_us();
+        match self.duration_us - playable_us <= MAX_END_DIFFERENCE_US {
+            true => self.start_us + playable_us / 1000 * 1000,
+            false => self.end_us(),
+        }
     }
 
     /// The time from `first` to the earliest end of an audio or video track that reaches the

@@ -121,6 +121,29 @@ fn ended_stream_is_static_for_new_players_and_keeps_its_timing_for_others() {
 }
 
 #[test]
+fn live_viewer_gets_a_duration_that_both_audio_and_video_reach() {
+    // A larger difference is media that a viewer would miss.
+    for (tracks, shorter_part_us, expected_s) in [
+        (["a0", "v0"], 992_000, 1.984),
+        (["v0", "a0"], 992_000, 1.984),
+        (["v0", "a0"], 800_000, 2.0),
+    ] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        fixture.publish_parts(tracks[0], 2);
+        fixture.part_duration_us = shorter_part_us;
+        fixture.publish_parts(tracks[1], 2);
+        fixture.end_stream();
+        let delivery = Delivery::Direct {
+            base_url: String::new(),
+        };
+        let text = render_manifest(&fixture.extend_listing(0), &delivery, true).unwrap();
+        let end_s = list_periods(&mut fixture, true)[0].start_s + expected_s;
+        let expected = format!("mediaPresentationDuration=\"PT{end_s:.3}S\"");
+        assert!(text.contains(&expected), "{expected}: {text}");
+    }
+}
+
+#[test]
 fn new_initialization_section_of_any_track_begins_a_period() {
     let mut fixture = Fixture::new(&["v0", "v1"], 7200);
     fixture.publish_segments(&["v0", "v1"], 3);

@@ -26,6 +26,8 @@ fn create_listing(track_names: &[&str], track_fields: &[Value]) -> StreamListing
     fixture.publish_segments(&["v0", "a0"], 1);
     fixture.publish_segments(&["v0"], 5);
     fixture.publish_segments(&["v0", "a0"], 1);
+    // The text trails the video by one part.
+    fixture.publish_parts("v0", 1);
     fixture.extend_listing(0)
 }
 

@@ -1,6 +1,8 @@
 //! The configuration file. It is the same on every host and holds no token or private key.
 
 mod node;
+mod pool;
+mod shield_order;
 mod validation;
 
 use std::{
@@ -13,6 +15,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use self::node::{Listener, NodeConfig, Role};
+pub(crate) use self::pool::is_member_name;
 use crate::{
     TokenEntry, TokenScope,
     settings::{EdgeSettings, GatewaySettings, OriginSettings, ShieldSettings},
@@ -45,7 +48,10 @@ pub struct Config {
     pub edge: EdgeSettings,
     #[serde(default)]
     pub gateway: GatewaySettings,
-    /// Every node of the cluster.
+    /// The entries of edges that register themselves: see [`Config::resolve_node`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pools: Vec<NodeConfig>,
+    /// Every other node of the cluster.
     pub nodes: Vec<NodeConfig>,
 }
 
@@ -105,11 +111,13 @@ impl Config {
 
     /// The PEM file with the certificate and key that identify the node `name` to other nodes.
     pub fn identity_path(&self, name: &str) -> PathBuf {
+        let name = self.get_certified_name(name);
         self.secrets_dir.join(format!("{name}.identity.pem"))
     }
 
     /// The PEM file with the generated certificate and key of the `https` listener of node `name`.
     pub fn https_certificate_path(&self, name: &str) -> PathBuf {
+        let name = self.get_certified_name(name);
         self.secrets_dir.join(format!("{name}.https.pem"))
     }
 
@@ -135,12 +143,16 @@ impl Config {
 
     /// Resolves each relative path against `directory`.
     pub fn resolve_paths(&mut self, directory: &Path) {
-        let node_paths = self.nodes.iter_mut().flat_map(|node| {
-            [&mut node.data_dir]
-                .into_iter()
-                .chain(&mut node.https_certificate)
-                .chain(&mut node.https_private_key)
-        });
+        let node_paths = self
+            .nodes
+            .iter_mut()
+            .chain(&mut self.pools)
+            .flat_map(|node| {
+                [&mut node.data_dir]
+                    .into_iter()
+                    .chain(&mut node.https_certificate)
+                    .chain(&mut node.https_private_key)
+            });
         for path in node_paths.chain([&mut self.ca_certificate, &mut self.secrets_dir]) {
             *path = directory.join(&*path);
         }

@@ -42,6 +42,9 @@ pub struct NodeConfig {
     pub region: String,
     /// The provider of an edge. Other roles have none.
     pub provider: Option<String>,
+    /// Selects an edge's first shield, modulo the number of shields. `livetier init` sets it to keep
+    /// that shield when other edges are added or removed.
+    pub shield_index: Option<usize>,
     /// The directory of the node's stored state. The node creates it.
     pub data_dir: PathBuf,
     /// The operator's certificate chain for `https`, in place of the generated one.

@@ -29,12 +29,21 @@ impl Config {
                 node.name
             );
         }
+        for (index, pool) in self.pools.iter().enumerate() {
+            self.validate_pool(pool)
+                .map_err(|error| anyhow!("pools[{index}].{error}"))?;
+            ensure!(
+                names.insert(&pool.name),
+                "pools[{index}].name: {:?} is used twice",
+                pool.name
+            );
+        }
         let origin_count = self.nodes_with_role(Role::Origin).count();
         ensure!(
             origin_count == ORIGIN_COUNT,
             "nodes: a cluster needs exactly {ORIGIN_COUNT} origins, not {origin_count}"
         );
-        let has_role = |role| self.nodes_with_role(role).next().is_some();
+        let has_role = |role| self.iter_entries().any(|entry| entry.role == role);
         ensure!(
             has_role(Role::Shield) || !has_role(Role::Edge),
             "nodes: a cluster with edges needs at least 1 shield"
@@ -128,7 +137,7 @@ fn validate_listener(key: &str, listener: &Listener) -> Result<()> {
     Ok(())
 }
 
-fn validate_label(key: &str, label: &str) -> Result<()> {
+pub(super) fn validate_label(key: &str, label: &str) -> Result<()> {
     ensure!(
         (1..=MAX_LABEL_BYTES).contains(&label.len())
             && label.trim_matches('-') == label

@@ -14,6 +14,10 @@ pub struct OriginSettings {
     pub scrub_bytes_per_s: u64,
     /// The growth of the replicated log after which a snapshot replaces it.
     pub snapshot_log_bytes: u64,
+    /// While the running streams have this many parts a second, a new stream is refused.
+    pub max_parts_per_s: u64,
+    /// The same for the sum of their measured bitrates.
+    pub max_ingest_mbps: u64,
 }
 
 impl Default for OriginSettings {
@@ -23,6 +27,8 @@ impl Default for OriginSettings {
             repair_bytes_per_s: 250_000_000,
             scrub_bytes_per_s: 16_000_000,
             snapshot_log_bytes: 4 << 20,
+            max_parts_per_s: 6300,
+            max_ingest_mbps: 2000,
         }
     }
 }
@@ -40,6 +46,12 @@ impl OriginSettings {
                 value >= 1024,
                 "origin.{key}: is {value}, but must be at least 1024"
             );
+        }
+        for (key, value) in [
+            ("max_parts_per_s", self.max_parts_per_s),
+            ("max_ingest_mbps", self.max_ingest_mbps),
+        ] {
+            anyhow::ensure!(value > 0, "origin.{key}: must be at least 1");
         }
         Ok(())
     }

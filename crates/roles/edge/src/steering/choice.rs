@@ -49,23 +49,24 @@ impl<'a> Choice<'a> {
         let (base_host_name, spare_host_name) = (listed_names.next(), listed_names.next());
         let active_host_name =
             parse_host_name(active_id).or(base_host_name.filter(|_| active_id == provider.name));
-        let best = select_host(provider.hosts.iter(), viewer).expect("a provider has a host");
-        let best_availability = best.health.availability;
+        let best_availability = provider.health.availability;
         let active_host = active_host_name.and_then(|name| provider.find_host(name));
         let active = active_host
             .filter(|host| host.health.availability <= best_availability.max(Availability::Full));
-        let mut choice = Self {
+        let mut listed_hosts = [base_host_name, spare_host_name]
+            .into_iter()
+            .filter_map(|name| provider.find_host(name?));
+        // Only the last alternative takes time in proportion to the provider's hosts.
+        let host = active
+            .or_else(|| listed_hosts.find(|host| host.health.availability <= best_availability))
+            .or_else(|| select_host(provider.hosts.iter(), viewer));
+        Self {
             provider,
             base_host_name,
             spare_host_name,
-            host: best,
+            host: host.expect("a provider has a host"),
             active_host,
-        };
-        let listed = choice
-            .iter_listed_hosts()
-            .find(|host| host.health.availability <= best_availability);
-        choice.host = active.or(listed).unwrap_or(best);
-        choice
+        }
     }
 
     /// The lowest rank is the best.

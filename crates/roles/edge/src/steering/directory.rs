@@ -1,17 +1,14 @@
 //! The hosts to which this edge can send viewers.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{collections::BTreeMap, sync::Arc};
 
 use http::Uri;
-use livetier_node::{Config, NodeConfig, Role};
+use livetier_node::NodeConfig;
 use livetier_timeline::SteeringPolicy;
-use livetier_wire::LoadEntry;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Availability, Health};
+use super::{Availability, Health, Roster, roster::RosterEntry};
 
-/// An edge reports with every probe, so one that was silent for this long has failed.
-const MAX_REPORT_AGE_MS: u16 = 800;
 /// The steering polls per second that the region directs to each silent host.
 const MAX_PROBE_RATE: f64 = 5.0;
 /// A probe takes a viewer's connection to its standby, so few polls may be probes.
@@ -42,38 +39,30 @@ pub struct Provider {
     pub share: u32,
     /// The combined health of `hosts`.
     pub health: Health,
-    /// Never empty.
+    /// Ordered by name, and never empty.
     pub hosts: Vec<Host>,
 }
 
 /// One edge, or the public address of a whole provider.
 #[derive(Clone, Debug)]
 pub struct Host {
-    pub name: String,
+    pub name: Arc<str>,
     pub is_provider_address: bool,
-    pub https_origin: String,
-    pub http_origin: Option<String>,
+    pub https_origin: Arc<str>,
+    pub http_origin: Option<Arc<str>>,
     pub health: Health,
 }
 
-/// What the edge `local` knows about the health of edges.
-pub struct HealthReports<'a> {
-    pub local: &'a NodeConfig,
-    pub local_health: Health,
-    /// The reports of the edges in the [`Directory`], if a shield has supplied them recently.
-    pub table: Option<&'a [LoadEntry]>,
-}
-
 impl Directory {
-    pub fn build(config: &Config, policy: &SteeringPolicy, reports: &HealthReports) -> Self {
-        let mut edges_by_provider: BTreeMap<&str, Vec<&NodeConfig>> = BTreeMap::new();
-        for edge in config.nodes_with_role(Role::Edge) {
+    pub fn build(roster: &Roster, policy: &SteeringPolicy) -> Self {
+        let mut edges_by_provider: BTreeMap<&str, Vec<&RosterEntry>> = BTreeMap::new();
+        for edge in roster.iter_edges() {
             edges_by_provider
-                .entry(edge.provider.as_deref().unwrap_or_default())
+                .entry(&edge.provider)
                 .or_default()
                 .push(edge);
         }
-        let is_local = |edge: &&NodeConfig| edge.region == reports.local.region;
+        let is_local = |edge: &&RosterEntry| edge.is_in_local_region;
         let get_share = |name: &str| {
             policy
                 .shares
@@ -84,15 +73,6 @@ impl Directory {
         let has_local_share = edges_by_provider
             .iter()
             .any(|(name, edges)| get_share(name) > 0 && edges.iter().any(is_local));
-        let has_remote_provider = edges_by_provider
-            .values()
-            .any(|edges| !edges.iter().any(is_local));
-        // A request on the cleartext listener may then come from a cache whose viewer uses TLS.
-        let requires_tls = config
-            .edge
-            .provider_urls
-            .values()
-            .any(|url| url.starts_with("https:"));
         let providers = edges_by_provider.into_iter().map(|(name, mut edges)| {
             let mut share = get_share(name);
             if edges.iter().any(is_local) {
@@ -101,17 +81,14 @@ impl Directory {
                 // A provider without an edge in this region is only a standby.
                 share = 0;
             }
-            let hosts: Vec<_> = edges
-                .iter()
-                .map(|edge| create_host(edge, policy, reports, requires_tls))
-                .collect();
+            let hosts: Vec<_> = edges.iter().map(|edge| create_host(edge, policy)).collect();
             let health = Health::merge(hosts.iter().map(|host| host.health));
-            let hosts = match config.edge.provider_urls.get(name) {
+            let hosts = match roster.config.edge.provider_urls.get(name) {
                 Some(url) => vec![Host {
                     // Another address has another name, so that present viewers get a clone.
-                    name: format!("{name}-{:08x}", xxh3_64(url.as_bytes()) as u32),
+                    name: format!("{name}-{:08x}", xxh3_64(url.as_bytes()) as u32).into(),
                     is_provider_address: true,
-                    https_origin: url.trim_end_matches('/').to_owned(),
+                    https_origin: url.trim_end_matches('/').into(),
                     http_origin: None,
                     health,
                 }],
@@ -124,14 +101,14 @@ impl Directory {
                 hosts,
             }
         });
-        Self::from_providers(providers.collect(), has_remote_provider)
+        Self::from_providers(providers.collect(), roster.has_remote_provider())
     }
 
     /// Whether a host other than `edge` accepts viewers.
     pub fn has_spare_host(&self, edge: &NodeConfig) -> bool {
         let mut hosts = self.providers.iter().flat_map(|provider| &provider.hosts);
         hosts.any(|host| {
-            host.name != edge.name && host.health.availability == Availability::Accepting
+            *host.name != edge.name && host.health.availability == Availability::Accepting
         })
     }
 
@@ -141,10 +118,10 @@ impl Directory {
             .providers
             .iter()
             .find(|provider| Some(&provider.name) == edge.provider.as_ref());
-        let address = provider
-            .and_then(|provider| provider.hosts.iter().find(|host| host.is_provider_address));
-        let name = address.map_or(&edge.name, |host| &host.name);
-        match self.probed_hosts.iter().any(|host| host.name == *name) {
+        let address = provider.and_then(|provider| provider.hosts.first());
+        let address = address.filter(|host| host.is_provider_address);
+        let name = address.map_or(&*edge.name, |host| &host.name);
+        match self.probed_hosts.iter().any(|host| *host.name == *name) {
             true => self.compute_probe_rate(),
             false => 0.0,
         }
@@ -188,7 +165,8 @@ impl Directory {
 
 impl Provider {
     pub fn find_host(&self, name: &str) -> Option<&Host> {
-        self.hosts.iter().find(|host| host.name == name)
+        let index = self.hosts.binary_search_by_key(&name, |host| &host.name);
+        Some(&self.hosts[index.ok()?])
     }
 
     /// Whether `host` has clearly more viewers and less idle time per thread than the other hosts.
@@ -212,21 +190,6 @@ impl Host {
     }
 }
 
-impl HealthReports<'_> {
-    fn find_health(&self, edge: &NodeConfig) -> Health {
-        match self.table {
-            _ if edge.name == self.local.name => self.local_health,
-            None => Health::UNKNOWN,
-            Some(table) => table
-                .iter()
-                .find(|entry| *entry.edge == edge.name && entry.age_ms <= MAX_REPORT_AGE_MS)
-                .map_or(Health::MISSING, |entry| {
-                    Health::decode(&entry.payload).unwrap_or(Health::UNKNOWN)
-                }),
-        }
-    }
-}
-
 /// Returns the hostname in `origin`.
 pub fn parse_hostname(origin: &str) -> String {
     origin
@@ -236,47 +199,10 @@ pub fn parse_hostname(origin: &str) -> String {
         .unwrap_or_default()
 }
 
-fn create_host(
-    edge: &NodeConfig,
-    policy: &SteeringPolicy,
-    reports: &HealthReports,
-    requires_tls: bool,
-) -> Host {
-    let mut health = reports.find_health(edge);
-    if policy.drained.contains(&edge.name) {
-        health.availability = health.availability.max(Availability::Draining);
+fn create_host(edge: &RosterEntry, policy: &SteeringPolicy) -> Host {
+    let mut host = edge.host.clone();
+    if policy.drained.contains(&*host.name) {
+        host.health.availability = host.health.availability.max(Availability::Draining);
     }
-    let format_origin = |url: Option<String>, port: Option<u16>| {
-        let uri: Uri = url?.parse().ok()?;
-        let hostname = match uri.host()? {
-            // Shaka bans a failed pathway by hostname, so edges on one machine need distinct names.
-            "localhost" | "127.0.0.1" => &format!("{}.localhost", edge.name),
-            hostname => hostname,
-        };
-        let port = port.or(uri.port_u16()).map(|port| format!(":{port}"));
-        Some(format!(
-            "{}://{hostname}{}",
-            uri.scheme()?,
-            port.unwrap_or_default()
-        ))
-    };
-    let https_origin = format_origin(edge.https_url(), health.ports.https).unwrap_or_default();
-    let is_loopback = |origin: &str| {
-        let hostname = parse_hostname(origin);
-        hostname.ends_with(".localhost")
-            || hostname
-                .trim_matches(['[', ']'])
-                .parse()
-                .is_ok_and(|address: IpAddr| address.is_loopback())
-    };
-    // Only a proxy on the edge's machine reaches a loopback listener beside a public one.
-    let http_origin = format_origin(edge.http_url(), health.ports.http)
-        .filter(|origin| !requires_tls && (!is_loopback(origin) || is_loopback(&https_origin)));
-    Host {
-        name: edge.name.clone(),
-        is_provider_address: false,
-        https_origin,
-        http_origin,
-        health,
-    }
+    host
 }

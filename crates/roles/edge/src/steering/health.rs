@@ -1,9 +1,7 @@
 //! The report that each edge sends to the shields, which return the reports of the whole region.
 
-use bytes::Buf;
 use livetier_node::{Listener, NodeConfig};
 
-const FORMAT_VERSION: u8 = 1;
 /// Viewers stay on their edge, so only arrivals can fill an edge that started late. In plain
 /// proportion to idle time they do not. See `journal/cup-final.md`.
 const IDLE_FRACTION_EXPONENT: i32 = 5;
@@ -47,7 +45,7 @@ pub struct Ports {
 }
 
 impl Ports {
-    const UNKNOWN: Self = Self {
+    pub const UNKNOWN: Self = Self {
         https: None,
         http: None,
     };
@@ -125,38 +123,36 @@ impl Health {
         idle_percent * idle_fraction.powi(IDLE_FRACTION_EXPONENT)
     }
 
-    pub fn encode(self) -> Vec<u8> {
-        let numbers = [
-            self.idle_percent,
-            self.viewer_count,
+    /// Returns the status and the load of a [`livetier_wire::LoadReport`].
+    pub fn encode(self) -> ([u32; 5], [u32; 3]) {
+        let [https, http] = [self.ports.https, self.ports.http].map(|port| port.unwrap_or(0));
+        let status = [
+            self.availability as u32,
+            self.is_silent.into(),
             self.capacity_percent,
-            self.steering_rate,
-        ]
-        .map(u32::to_le_bytes);
-        let ports = [self.ports.https, self.ports.http].map(|port| port.unwrap_or(0).to_le_bytes());
-        [
-            &[FORMAT_VERSION, self.availability as u8],
-            numbers.as_flattened(),
-            &[self.is_silent.into()],
-            ports.as_flattened(),
-        ]
-        .concat()
+            https.into(),
+            http.into(),
+        ];
+        (
+            status,
+            [self.idle_percent, self.viewer_count, self.steering_rate],
+        )
     }
 
-    /// Ignores trailing bytes, and defaults the last fields, so that releases can differ during an upgrade.
-    pub fn decode(payload: &[u8]) -> Option<Self> {
-        let mut fields = payload.strip_prefix(&[FORMAT_VERSION])?;
+    /// Ignores further numbers, so that releases can differ during an upgrade.
+    pub fn decode(status: &[u32], load: &[u32]) -> Option<Self> {
+        let &[availability, is_silent, capacity_percent, https, http] = status.first_chunk()?;
+        let &[idle_percent, viewer_count, steering_rate] = load.first_chunk()?;
+        let [https, http] =
+            [https, http].map(|port| port.try_into().ok().filter(|&port| port != 0));
         Some(Self {
-            availability: Availability::from_repr(fields.try_get_u8().ok()?)?,
-            idle_percent: fields.try_get_u32_le().ok()?,
-            viewer_count: fields.try_get_u32_le().ok()?,
-            capacity_percent: fields.try_get_u32_le().ok()?,
-            steering_rate: fields.try_get_u32_le().unwrap_or(0),
-            is_silent: fields.try_get_u8() == Ok(1),
-            ports: Ports {
-                https: fields.try_get_u16_le().ok().filter(|&port| port != 0),
-                http: fields.try_get_u16_le().ok().filter(|&port| port != 0),
-            },
+            availability: Availability::from_repr(availability.try_into().ok()?)?,
+            idle_percent,
+            viewer_count,
+            capacity_percent,
+            steering_rate,
+            is_silent: is_silent == 1,
+            ports: Ports { https, http },
         })
     }
 }

@@ -5,6 +5,7 @@ mod choice;
 mod directory;
 mod health;
 mod reachability;
+mod roster;
 
 use std::borrow::Cow;
 
@@ -17,9 +18,10 @@ use self::{
     directory::{Host, parse_hostname},
 };
 pub use self::{
-    directory::{Directory, HealthReports},
+    directory::Directory,
     health::{Availability, Health},
     reachability::Reachability,
+    roster::Roster,
 };
 use crate::route::find_parameter;
 

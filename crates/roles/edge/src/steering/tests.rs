@@ -34,18 +34,13 @@ fn build_configured_directory(
             .iter()
             .find(|edge| edge.0 == name)
             .map_or(Availability::Accepting, |edge| edge.1);
-        LoadEntry {
-            edge: name.into(),
-            age_ms: 0,
-            payload: Health {
-                availability,
-                steering_rate: 250,
-                is_silent: availability == Availability::Unreachable,
-                ..Health::UNKNOWN
-            }
-            .encode()
-            .into(),
-        }
+        let health = Health {
+            availability,
+            steering_rate: 250,
+            is_silent: availability == Availability::Unreachable,
+            ..Health::UNKNOWN
+        };
+        create_load_entry(name, health)
     };
     let table: Vec<_> = config
         .nodes
@@ -60,12 +55,24 @@ fn build_configured_directory(
             .collect(),
         ..Default::default()
     };
-    let reports = HealthReports {
-        local: &config.nodes[0],
-        local_health: Health::UNKNOWN,
-        table: Some(&table),
-    };
-    Directory::build(&config, &policy, &reports)
+    let mut roster = create_roster(config);
+    roster.apply_table(&table);
+    Directory::build(&roster, &policy)
+}
+
+/// Returns the roster of a node in the region of the origins.
+fn create_roster(config: Config) -> Roster {
+    let local = config.nodes[0].clone();
+    Roster::new(config.into(), local)
+}
+
+fn create_load_entry(name: &str, health: Health) -> LoadEntry {
+    let (status, load) = health.encode();
+    LoadEntry {
+        edge: name.into(),
+        status: Some(status.into()),
+        load: load.into(),
+    }
 }
 
 /// Returns each viewer's host under `before`, and after a steering request under `after`.
@@ -82,8 +89,8 @@ fn steer_viewers(before: &Directory, after: &Directory) -> Vec<(String, String)>
             "the assignment is not stable"
         );
         (
-            initial.choices[0].host.name.clone(),
-            revised.choices[0].host.name.clone(),
+            initial.choices[0].host.name.to_string(),
+            revised.choices[0].host.name.to_string(),
         )
     };
     (0..VIEWER_COUNT).map(steer_viewer).collect()
@@ -236,12 +243,7 @@ fn pathway_is_an_edge_in_the_region_or_the_public_address_of_its_provider() {
         .edge
         .provider_urls
         .insert("b".into(), "https://b.example.com/".into());
-    let reports = HealthReports {
-        local: config.find_node("edge-1").unwrap(),
-        local_health: Health::UNKNOWN,
-        table: None,
-    };
-    let directory = Directory::build(&config, &SteeringPolicy::default(), &reports);
+    let directory = Directory::build(&create_roster(config), &SteeringPolicy::default());
     let origins: Vec<_> = directory
         .providers
         .iter()
@@ -283,12 +285,12 @@ fn unreachable_edge_gets_probes_but_no_viewer() {
     let directory = build_directory([50, 50], &impaired);
     for viewer in 0..VIEWER_COUNT {
         let choices = Assignment::create(&directory, viewer).choices;
-        assert!(choices.iter().all(|choice| choice.host.name != "edge-1"));
+        assert!(choices.iter().all(|choice| &*choice.host.name != "edge-1"));
     }
     let list_probes = |directory: &Directory| -> Vec<_> {
         let hosts =
             (0..1000).filter_map(|poll| directory.select_probed_host(f64::from(poll) / 1e3));
-        hosts.map(|host| host.name.clone()).collect()
+        hosts.map(|host| host.name.to_string()).collect()
     };
     assert_eq!(list_probes(&directory), ["edge-1"; 5]);
     assert!(list_probes(&build_directory([0, 100], &impaired)).is_empty());

@@ -31,6 +31,8 @@ pub struct RequestContext {
     pub is_served: bool,
     /// The thread's utilization exceeds [`super::BUSY_UTILIZATION`].
     pub is_thread_busy: bool,
+    /// It exceeds [`super::SATURATED_UTILIZATION`].
+    pub is_thread_saturated: bool,
 }
 
 /// A copy of a request that could not be routed yet.
@@ -63,7 +65,9 @@ impl Worker {
         {
             return;
         }
-        self.shared.relay.request_probe();
+        if !context.is_thread_saturated {
+            self.shared.relay.request_probe();
+        }
         let deferred = DeferredRequest {
             id: request.id,
             path: request.path.to_owned(),
@@ -142,7 +146,8 @@ impl Worker {
                         })
                         .map(Poll::Ready)
                 }
-                _ => self.refuse_after_barrier(context, now),
+                Some(_) => self.refuse_after_barrier(context, now),
+                None => self.wait_for_stream(route, context, now),
             },
             Resource::Document(kind) => {
                 self.serve_document(kind, request, route, context, responder)
@@ -164,7 +169,7 @@ impl Worker {
     ) -> Dispatch {
         let now = responder.now();
         let Some(stream) = self.view.find_stream(route.stream_name) else {
-            return self.refuse_after_barrier(context, now);
+            return self.wait_for_stream(route, context, now);
         };
         stream.report_demand(&self.shared.relay, now);
         let timeline = self.tracks.confirmation;
@@ -173,9 +178,9 @@ impl Worker {
             DocumentKind::Dash => stream.find_oldest_confirmation(timeline, now, select),
             _ => timeline,
         };
-        let hold_confirmation = confirm(|situation| situation.get_hold_confirmation());
+        let hold_confirmation = confirm(|inputs| inputs.get_hold_confirmation());
         // Even the name of an ended stream may belong to a new stream by now.
-        let is_current = confirm(|situation| situation.listing).is_after(context.arrived_at)
+        let is_current = confirm(|inputs| inputs.listing).is_after(context.arrived_at)
             && !hold_confirmation.is_stale(now);
         // An edge without a path still steers, and so sends its viewers away.
         if !is_current && kind != DocumentKind::Steering {
@@ -208,6 +213,16 @@ impl Worker {
             }
             None => Err(Refusal::HoldTimeout),
         }
+    }
+
+    /// Handles a request for a stream that is not in the view.
+    fn wait_for_stream(&self, route: &Route, context: RequestContext, now: Instant) -> Dispatch {
+        let loader = &self.tracks.loader;
+        let Some((epoch, _)) = loader.find_stream(route) else {
+            return self.refuse_after_barrier(context, now);
+        };
+        loader.request_stream(epoch, self.tracks.confirmation, context.arrived_at, now)?;
+        Ok(Poll::Pending)
     }
 
     fn refuse_after_barrier(&self, context: RequestContext, now: Instant) -> Dispatch {
@@ -296,7 +311,8 @@ fn parse_track_request(
         arrived_at: context.arrived_at,
         track,
         target,
-        may_request_probe: !(is_periodic_reload && context.is_thread_busy),
+        may_request_probe: !(context.is_thread_saturated
+            || (is_periodic_reload && context.is_thread_busy)),
         held_ms: 0,
     })
 }

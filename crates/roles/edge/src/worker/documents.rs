@@ -93,7 +93,7 @@ impl DocumentRequest<'_> {
                 let delivery =
                     self.select_delivery(self.assign_pathways().as_ref(), create_context(span));
                 let text = render_multivariant_playlist(self.stream, span, &delivery);
-                Some(self.encode_document(&text.into(), PLAYLIST_TYPE))
+                Some(self.encode_document(&Document::from_repeated_text(text), PLAYLIST_TYPE))
             }
             DocumentKind::Dash => (self
                 .render_dash(create_context(clip.map_or(Span::Dvr, Span::Clip)))?)

@@ -10,7 +10,7 @@ use livetier_http::Mailbox;
 use parking_lot::Mutex;
 
 use super::media::MediaKey;
-use crate::lister::Publication;
+use crate::listing_publisher::Publication;
 
 /// Tells a worker that its [`Inbox`] has updates.
 pub struct Message;
@@ -80,7 +80,7 @@ mod tests {
     use livetier_timeline::{Epoch, Stream};
 
     use super::*;
-    use crate::lister::StreamUpdate;
+    use crate::listing_publisher::StreamUpdate;
 
     fn create_change(epoch: Epoch) -> Publication {
         let stream = Stream {

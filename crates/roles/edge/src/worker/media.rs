@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use livetier_http::Responder;
-use livetier_manifest::{MediaFile, MediaName, NameStatus};
+use livetier_manifest::{MediaFile, MediaName, NameStatus, PART_WINDOW};
 use livetier_relay::{FillError, Priority, Relay, Requester};
 use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, TextFormat, Track, TrackId};
 
@@ -55,7 +55,7 @@ pub enum MediaError {
     Unknown,
     /// The timeline has begun an incarnation that this thread's view lacks, or has lost that of the name.
     Cancelled,
-    /// Its history is still loading.
+    /// Its history or its stream is still loading.
     NotLoaded,
     /// It is not cached, and its connection has too many unsent bytes.
     Backlogged,
@@ -226,6 +226,9 @@ impl MediaStore {
             .progress
             .released_part_end;
         let layout = self.relay.read_timeline(|_, timeline| {
+            if timeline.is_unloaded(key.epoch) {
+                return Err(MediaError::NotLoaded);
+            }
             let track = timeline
                 .get_track(key.epoch, key.track)
                 .ok_or(MediaError::Gone)?;
@@ -311,7 +314,12 @@ fn find_layout(
         },
     };
     let age_us = track.end_us() - track.get_segment(msn).map_or(0, |segment| segment.end_us());
-    let priority = if age_us < 2 * definition.target_duration_us() {
+    let live_target_durations = match file {
+        // Every listed part, with one more target duration for the age of the viewer's playlist.
+        MediaFile::Part(_) => PART_WINDOW + 1,
+        _ => 2,
+    };
+    let priority = if age_us < live_target_durations * definition.target_duration_us() {
         Priority::Live
     } else if age_us < definition.live_window_us() {
         Priority::Join

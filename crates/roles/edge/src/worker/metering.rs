@@ -74,7 +74,7 @@ impl Shared {
     /// Forgets the totals of the streams that no longer exist.
     pub fn remove_deleted_streams(&self) {
         self.relay.read_timeline(|_, timeline| {
-            (self.stream_totals.0.lock()).retain(|name, _| timeline.find_stream(name).is_some());
+            (self.stream_totals.0.lock()).retain(|name, _| timeline.find_epoch(name).is_some());
         });
     }
 }
@@ -107,18 +107,19 @@ impl Worker {
             Resource::Track { epoch, .. } => self.view.streams.get(&epoch),
             Resource::Document(_) => self.view.find_stream(route.stream_name),
         };
-        let Some(listing) = stream.map(|stream| &stream.listing) else {
+        let stream = stream.map(|stream| (stream.listing.epoch, stream.listing.name.clone()));
+        let Some((epoch, name)) = stream.or_else(|| self.tracks.loader.find_stream(route)) else {
             connection.meter = None;
             return;
         };
-        if (connection.meter.as_ref()).is_none_or(|meter| meter.epoch != listing.epoch) {
-            let counter = self.stream_counters.0.entry(listing.name.clone());
+        if (connection.meter.as_ref()).is_none_or(|meter| meter.epoch != epoch) {
+            let counter = self.stream_counters.0.entry(name);
             let counter = counter.or_insert_with_key(|name| {
                 let (name, usage) = (name.clone(), Cell::default());
                 Rc::new(StreamCounter { name, usage })
             });
             connection.meter = Some(Meter {
-                epoch: listing.epoch,
+                epoch,
                 counter: counter.clone(),
                 account: None,
                 stalled_at_s: 0,

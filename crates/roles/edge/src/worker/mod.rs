@@ -8,6 +8,7 @@ mod dispatch;
 mod documents;
 mod forwarding;
 mod inbox;
+mod loader;
 mod media;
 mod metering;
 mod refusals;
@@ -47,7 +48,7 @@ use crate::{
     access_log::{self, Sampler},
     audience::{ActiveConnections, Activity, Audience},
     heads::{Caching, Response},
-    lister::Publication,
+    listing_publisher::Publication,
     metrics::Metrics,
     player::PlayerFiles,
     refusal::Refusal,
@@ -66,6 +67,8 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(800);
 /// On a busier thread, the reloads of whole-segment players wait about 50 ms for a periodic probe.
 /// Probes of their own would cost the edge up to 200 more a second. See `journal/match-workload.md`.
 const BUSY_UTILIZATION: f64 = 0.5;
+/// The same for all requests. Joins then wait for the thread in any case.
+const SATURATED_UTILIZATION: f64 = 0.85;
 /// A full Ethernet frame takes 1,538 bytes of the link for 1,448 of payload.
 const PAYLOAD_BYTES_PER_MBIT: f64 = 125_000.0 * 1448.0 / 1538.0;
 
@@ -93,7 +96,7 @@ pub struct Shared {
 pub struct Environment {
     pub config: Arc<Config>,
     pub keys: Arc<PlaybackKeys>,
-    pub directory: Directory,
+    pub directory: Arc<Directory>,
     /// Another edge accepts viewers.
     pub has_spare_edge: bool,
     /// The status and the body of the reply to `/readyz`.
@@ -126,7 +129,7 @@ pub struct Worker {
     rewrites: Rewrites,
     preflight: Response,
     timer_fired_at: Instant,
-    is_busy: bool,
+    utilization: f64,
     round_trip_estimator: RoundTripEstimator,
 }
 
@@ -169,7 +172,7 @@ impl Worker {
             refusals,
             preflight: Response::create_preflight(),
             timer_fired_at: now,
-            is_busy: false,
+            utilization: 0.0,
             round_trip_estimator: RoundTripEstimator::default(),
             shared,
         }
@@ -225,7 +228,8 @@ impl Worker {
             is_tls: connection.is_tls,
             is_first_reload,
             is_served,
-            is_thread_busy: self.is_busy,
+            is_thread_busy: self.utilization > BUSY_UTILIZATION,
+            is_thread_saturated: self.utilization > SATURATED_UTILIZATION,
         };
         self.dispatch_or_defer(request, &route, context, responder);
         Ok(())
@@ -246,9 +250,7 @@ impl Worker {
             .iter()
             .filter_map(|&epoch| self.view.remove_stream(epoch))
         {
-            for request in stream.tracks.iter().flat_map(|track| &track.waiters) {
-                self.refusals.send(Refusal::NotFound, request.id, responder);
-            }
+            self.tracks.take_waiters(stream);
         }
         for update in publication.changed.values() {
             let is_protected = self
@@ -403,7 +405,7 @@ impl Handler for Worker {
         let has_request = |connection_id| responder.has_request(connection_id);
         self.active_connections
             .remove_expired(&self.shared.audience, has_request, now);
-        self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;
+        self.utilization = responder.get_load().utilization;
         responder.set_timer(now + TIMER_INTERVAL);
         self.update_environment();
         responder.set_spare_server(self.environment.has_spare_edge);

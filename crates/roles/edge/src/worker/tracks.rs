@@ -7,9 +7,10 @@ use livetier_manifest::{
     Encoding, MediaFile, MediaName, NameStatus, PlaylistRequest, RaisedLimits, Span,
 };
 use livetier_relay::Relay;
-use livetier_timeline::{Epoch, TrackId, TrackKind};
+use livetier_timeline::{Epoch, TrackId};
 
 use super::{
+    loader::StreamLoader,
     media::{MediaError, MediaStore},
     refusals::Refusals,
     view::{StreamView, View},
@@ -59,6 +60,7 @@ pub enum Target {
 pub struct TrackService {
     pub confirmation: Confirmation,
     pub media: MediaStore,
+    pub loader: StreamLoader,
     relay: Relay,
     refusals: Refusals,
     probe_waiters: Vec<(Epoch, TrackRequest)>,
@@ -77,6 +79,7 @@ impl TrackService {
         Self {
             confirmation,
             media,
+            loader: StreamLoader::new(relay.clone()),
             relay,
             refusals,
             probe_waiters: Vec::new(),
@@ -108,8 +111,6 @@ impl TrackService {
         now: Instant,
         responder: &mut dyn Responder,
     ) {
-        let description = stream.listing.definition.tracks.get(usize::from(track));
-        let is_text = description.is_some_and(|description| description.kind == TrackKind::Text);
         let view = &mut stream.tracks[usize::from(track)];
         view.oldest_arrival = None;
         let next_waiters = Vec::with_capacity(view.waiters.len());
@@ -128,16 +129,15 @@ impl TrackService {
                 responder.prefetch_requests(&batch.each_ref().map(|request| request.id));
             }
             let held_ms = (now - request.arrived_at).as_millis() as u32;
-            let mut request = request;
-            if is_text
-                && now >= request.arrived_at + stream.limits.text_hold_timeout
-                && let Target::Playlist { directive, .. } = &mut request.target
-            {
-                *directive = None;
-            }
             self.handle_request(stream, TrackRequest { held_ms, ..request }, now, responder);
         }
         stream.tracks[usize::from(track)].released = waiters;
+    }
+
+    /// Lets the requests of a `stream` that has left the view wait for a probe, since it may only be unloaded.
+    pub fn take_waiters(&mut self, stream: StreamView) {
+        let waiters = stream.tracks.into_iter().flat_map(|track| track.waiters);
+        (self.probe_waiters).extend(waiters.map(|request| (stream.listing.epoch, request)));
     }
 
     /// Decides again about every request that waits for a probe.
@@ -159,19 +159,16 @@ impl TrackService {
         now: Instant,
         responder: &mut dyn Responder,
     ) {
+        self.loader.handle_timer();
         for stream in view.streams.values_mut() {
             for track in stream.listing.definition.track_ids() {
                 let is_stale = stream
-                    .get_situation(track, self.confirmation, now, now)
+                    .get_decision_inputs(track, self.confirmation, now, now)
                     .get_hold_confirmation()
                     .is_stale(now);
                 let view = &stream.tracks[usize::from(track)];
-                let timeout = match stream.listing.definition.is_text(track) {
-                    true => stream.limits.text_hold_timeout,
-                    false => stream.limits.hold_timeout,
-                };
                 if let Some(arrived_at) = view.oldest_arrival
-                    && (is_stale || now >= arrived_at + timeout)
+                    && (is_stale || now >= arrived_at + stream.limits.hold_timeout)
                 {
                     self.release_waiters(stream, track, now, responder);
                 }
@@ -192,6 +189,17 @@ impl TrackService {
         match view.streams.get_mut(&epoch) {
             _ if !responder.is_open(request.id) => {}
             Some(stream) => self.handle_request(stream, request, now, responder),
+            None if self.loader.has_stream(epoch) => {
+                match (self.loader).request_stream(
+                    epoch,
+                    self.confirmation,
+                    request.arrived_at,
+                    now,
+                ) {
+                    Ok(()) => self.probe_waiters.push((epoch, request)),
+                    Err(refusal) => self.refusals.send(refusal, request.id, responder),
+                }
+            }
             None => self.refusals.send(Refusal::NotFound, request.id, responder),
         }
     }
@@ -215,14 +223,14 @@ impl TrackService {
             self.refusals.send(Refusal::NotFound, id, responder);
             return Decision::Refuse(Refusal::NotFound);
         }
-        let situation = stream.get_situation(track, self.confirmation, arrived_at, now);
+        let inputs = stream.get_decision_inputs(track, self.confirmation, arrived_at, now);
         let decision = match target {
             Target::Playlist { .. } if stream.is_superseded => Decision::Refuse(Refusal::NotFound),
             Target::Playlist {
                 directive,
                 needs_barrier,
                 ..
-            } => situation.decide_playlist(directive, needs_barrier),
+            } => inputs.decide_playlist(directive, needs_barrier),
             // Shaka loads no substitute while its request for the last hint is held.
             Target::Media {
                 name:
@@ -231,22 +239,22 @@ impl TrackService {
                         ..
                     },
                 ..
-            } if index >= situation.progress.committed_part_end
+            } if index >= inputs.progress.committed_part_end
                 && stream.listing.tracks[usize::from(track)].is_substituted() =>
             {
-                situation.refuse_after_barrier(Refusal::DeadTrack)
+                inputs.refuse_after_barrier(Refusal::DeadTrack)
             }
             Target::Media {
                 name,
                 holds_while_stale,
                 ..
             } => match name.check_incarnation(&stream.listing.incarnations[usize::from(track)]) {
-                NameStatus::Valid if holds_while_stale => situation.decide_held_media(name.file),
-                NameStatus::Valid => situation.decide_media(name.file),
+                NameStatus::Valid if holds_while_stale => inputs.decide_held_media(name.file),
+                NameStatus::Valid => inputs.decide_media(name.file),
                 NameStatus::Cancelled if !stream.is_superseded => {
                     Decision::Refuse(Refusal::CancelledName)
                 }
-                _ => situation.refuse_after_barrier(Refusal::NotFound),
+                _ => inputs.refuse_after_barrier(Refusal::NotFound),
             },
         };
         if decision == Decision::Serve
@@ -258,6 +266,8 @@ impl TrackService {
             && (directive.is_none() || (needs_barrier && request.held_ms == 0))
         {
             responder.expedite_response(id);
+            // A player starts at a fixed distance from the end of its first playlist.
+            responder.set_extra_reserve(id, stream.get_listing_age(track, now));
         }
         let decision = match target {
             _ if decision != Decision::Serve => decision,
@@ -279,7 +289,7 @@ impl TrackService {
                     Decision::Serve
                 }
                 None => stream
-                    .get_situation(track, self.confirmation, arrived_at, now)
+                    .get_decision_inputs(track, self.confirmation, arrived_at, now)
                     .wait_for_media(),
             },
             Target::Media { name, range, .. } => match self
@@ -289,7 +299,7 @@ impl TrackService {
                 Ok(()) => Decision::Serve,
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Cancelled) => Decision::Refuse(Refusal::CancelledName),
-                Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
+                Err(MediaError::Unknown) => inputs.refuse_after_barrier(Refusal::NotFound),
                 Err(MediaError::NotLoaded | MediaError::Backlogged)
                     if now < request.get_due_time() + MEDIA_START_TIMEOUT =>
                 {
@@ -316,9 +326,9 @@ impl TrackService {
         responder: &mut dyn Responder,
     ) {
         let now = responder.now();
-        let situation = stream.get_situation(request.track, self.confirmation, arrived_at, now);
+        let inputs = stream.get_decision_inputs(request.track, self.confirmation, arrived_at, now);
         if let Target::Playlist { directive, .. } = request.target
-            && situation.decide_playlist(directive, true) == Decision::Serve
+            && inputs.decide_playlist(directive, true) == Decision::Serve
         {
             request.arrived_at = arrived_at;
             return self.handle_request(stream, request, now, responder);

@@ -17,9 +17,9 @@ use livetier_timeline::{Epoch, TrackId};
 use super::{completions::CompletionLog, tracks::TrackRequest};
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
-    lister::StreamUpdate,
+    listing_publisher::StreamUpdate,
     route::{Resource, Route},
-    rules::{Confirmation, Situation, StreamLimits, TrackProgress},
+    rules::{Confirmation, DecisionInputs, StreamLimits, TrackProgress},
 };
 
 /// How often a thread tells the relay that a stream is still being requested.
@@ -82,6 +82,8 @@ impl View {
         // A restore can return the name to an epoch that has a view already.
         if !update.is_superseded {
             self.epochs.insert(listing.name.clone(), listing.epoch);
+        } else if self.epochs.get(&listing.name) == Some(&listing.epoch) {
+            self.epochs.remove(&listing.name);
         }
         self.streams
             .entry(listing.epoch)
@@ -176,6 +178,12 @@ impl StreamView {
         Some(TrackId(index as u8))
     }
 
+    /// Returns the time since the last part of `track` was listed, up to one part target.
+    pub fn get_listing_age(&self, track: TrackId, now: Instant) -> Duration {
+        let listed_at = self.tracks[usize::from(track)].listed_at;
+        (now - listed_at.unwrap_or(now)).min(self.limits.part_target)
+    }
+
     /// Describes the responses that the newest part of any track releases.
     pub fn describe_round(&self) -> Round {
         let positions = self.tracks.iter().map(|track| track.progress.last_listed);
@@ -192,19 +200,19 @@ impl StreamView {
         }
     }
 
-    pub fn get_situation(
+    pub fn get_decision_inputs(
         &self,
         track: TrackId,
         timeline: Confirmation,
         arrived_at: Instant,
         now: Instant,
-    ) -> Situation<'_> {
+    ) -> DecisionInputs<'_> {
         let progress = &self.tracks[usize::from(track)].progress;
         let probe_sent_at = progress
             .lagging_confirmation
             .unwrap_or(timeline)
             .probe_sent_at;
-        Situation {
+        DecisionInputs {
             limits: &self.limits,
             progress,
             has_ended: self.listing.has_track_ended(track),
@@ -223,12 +231,12 @@ impl StreamView {
         &self,
         timeline: Confirmation,
         now: Instant,
-        select: fn(Situation) -> Confirmation,
+        select: fn(DecisionInputs) -> Confirmation,
     ) -> Confirmation {
         let tracks = self.listing.definition.track_ids();
-        let situations = tracks.map(|track| self.get_situation(track, timeline, now, now));
-        situations
-            .filter(|situation| !situation.has_ended)
+        let all_inputs = tracks.map(|track| self.get_decision_inputs(track, timeline, now, now));
+        all_inputs
+            .filter(|inputs| !inputs.has_ended)
             .map(select)
             .fold(timeline, |oldest, next| {
                 std::cmp::min_by_key(oldest, next, |confirmation| confirmation.probe_sent_at)

@@ -34,3 +34,4 @@ mod returning_viewers;
 mod stream_end;
 mod subtitles;
 mod tokens;
+mod unloaded_streams;

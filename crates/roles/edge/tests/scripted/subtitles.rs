@@ -1,5 +1,7 @@
 //! The files of a text track, which the edge renders without a fetch.
 
+use std::time::Duration;
+
 use livetier_sequencer::{Command, text::TextUpload};
 use livetier_timeline::{Cue, TrackDefinition, TrackKind};
 use reqwest::Version;
@@ -8,7 +10,7 @@ use crate::fixture::{STREAM, TestEdge};
 
 test_both_versions!(
     text_is_released_with_its_video_and_never_changes,
-    reload_of_an_idle_text_track_gets_the_current_playlist,
+    reload_of_an_idle_text_track_is_held_until_its_part_exists,
 );
 
 /// Starts an edge with two parts of video, and the track `text` with a cue from 0.7 to 1.5 s.
@@ -78,13 +80,14 @@ async fn text_is_released_with_its_video_and_never_changes(version: Version) {
     assert_eq!(edge.fetch_status("p1.vtt").await, 404);
 }
 
-async fn reload_of_an_idle_text_track_gets_the_current_playlist(version: Version) {
+async fn reload_of_an_idle_text_track_is_held_until_its_part_exists(version: Version) {
     let edge = start_edge(version).await;
-    let response = (edge.fetch_response("../text/live.m3u8?_HLS_msn=0&_HLS_part=2")).await;
-    assert_eq!(response.headers()["cache-control"], "no-store");
-    let text = response.error_for_status().unwrap().text().await.unwrap();
-    assert!(
-        text.contains("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p2.vtt\""),
-        "{text}"
-    );
+    let path = "../text/live.m3u8?_HLS_msn=0&_HLS_part=2";
+    let reload = edge.hold_request(path).await;
+    // This is 0.65 target durations.
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    edge.publish_parts(2..4);
+    let text = reload.await.unwrap().text().await.unwrap();
+    let mut parts = text.lines().filter(|line| line.starts_with("#EXT-X-PART:"));
+    assert!(parts.any(|line| line.contains("URI=\"p2.vtt\"")), "{text}");
 }

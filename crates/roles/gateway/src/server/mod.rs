@@ -3,6 +3,7 @@
 mod backlog_order;
 mod body;
 mod clock;
+mod cluster_time;
 mod directory;
 mod driver;
 mod health;

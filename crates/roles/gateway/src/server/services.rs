@@ -9,7 +9,10 @@ use livetier_sequencer::sources::{AppendRequest, SourceSettings, SourceStatus};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{backlog_order::BacklogOrder, clock::Clock, health::Health, text::Upload};
+use super::{
+    backlog_order::BacklogOrder, clock::Clock, cluster_time::ClusterTime, health::Health,
+    text::Upload,
+};
 use crate::core::{CallError, FailureReason, Settings, Usage};
 
 const RECONFIGURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,6 +23,7 @@ pub(crate) struct Services {
     pub clock: Clock,
     pub backlog_order: BacklogOrder,
     client: IngestClient,
+    cluster_time: Mutex<ClusterTime>,
     process_id: u64,
     totals: Mutex<Share>,
 }
@@ -44,6 +48,7 @@ impl Services {
                 &list_origin_urls(&config),
                 config.read_token(TokenScope::Ingest)?,
             )?,
+            cluster_time: Mutex::default(),
             process_id: rand::random(),
             totals: Mutex::default(),
             backlog_order: BacklogOrder::default(),
@@ -94,6 +99,7 @@ impl Services {
         request: &AppendRequest,
         bodies: &[Bytes],
     ) -> Result<SourceStatus, CallError> {
+        let called_at_us = self.clock.get_time().monotonic_us;
         let result = match self
             .backlog_order
             .wait_for_outbox(request, &self.clock)
@@ -104,6 +110,9 @@ impl Services {
                 "earlier subtitles or events are still in the spool".into(),
             )),
         };
+        if let Ok(status) = &result {
+            self.record_cluster_time(called_at_us, status.sent_at_us);
+        }
         result.map_err(|error| {
             let (reason, kind) = match error {
                 IngestError::Rejected { status: 401, .. } => {
@@ -126,11 +135,45 @@ impl Services {
         })
     }
 
-    pub async fn put_upload(&self, upload: &Upload) -> Result<(), IngestError> {
+    /// Sends `upload`, which arrived at the wall time `received_at_us`.
+    pub async fn put_upload(
+        &self,
+        upload: &mut Upload,
+        received_at_us: i64,
+    ) -> Result<(), IngestError> {
         match upload {
-            Upload::Text(upload) => self.client.put_text(upload).await,
-            Upload::Events(upload) => self.client.put_events(upload).await,
+            Upload::Text(upload) => {
+                let conversion = self.convert_to_cluster_time(&upload.stream, received_at_us);
+                upload.arrived_at_us = Some(conversion.await?);
+                self.client.put_text(upload).await
+            }
+            Upload::Events(upload) => {
+                let conversion = self.convert_to_cluster_time(&upload.stream, received_at_us);
+                upload.arrived_at_us = Some(conversion.await?);
+                self.client.put_events(upload).await
+            }
         }
+    }
+
+    /// Asks the origins for their clock, unless a recent reply has stated it.
+    async fn convert_to_cluster_time(
+        &self,
+        stream: &str,
+        wall_us: i64,
+    ) -> Result<i64, IngestError> {
+        loop {
+            let time = self.clock.get_time();
+            if let Some(now_us) = self.cluster_time.lock().get_time_us(time.monotonic_us) {
+                return Ok((now_us - (time.wall_us - wall_us).max(0)).max(0));
+            }
+            let time_us = self.client.get_cluster_time_us(stream).await?;
+            self.record_cluster_time(time.monotonic_us, time_us);
+        }
+    }
+
+    fn record_cluster_time(&self, called_at_us: i64, time_us: i64) {
+        let now_us = self.clock.get_time().monotonic_us;
+        (self.cluster_time.lock()).record_reply(called_at_us, now_us, time_us);
     }
 
     /// Keeps the client's origins, authorities and token up to date with the configuration.

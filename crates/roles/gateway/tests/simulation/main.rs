@@ -1,5 +1,5 @@
 //! One seeded simulation, in virtual time, of encoders and of the real gateway core, sequencer and
-//! planner. `docs/sources.md` lists the properties that it asserts.
+//! planner. `docs/testing.md` lists the properties that it asserts.
 //!
 //! `LIVETIER_SIMULATION_SEEDS=START..END` selects other seeds. A single seed prints its trace.
 
@@ -44,7 +44,7 @@ fn delayed_request_after_a_gateway_restart_opens_no_source() {
 fn seeds_that_have_failed_with_run_names_pass() {
     for seed in [
         10_004_944, 10_013_103, 10_045_435, 10_047_448, 10_048_998, 10_098_333, 10_099_621,
-        20_029_176, 30_020_671, 30_030_687, 33_005_666, 34_001_624,
+        20_029_176, 30_020_671, 30_030_687, 33_005_666, 34_001_624, 40_018_522, 40_020_198,
     ] {
         let violation = run_seed(seed, true, Scope::All, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
@@ -65,14 +65,27 @@ fn overlapping_faults_at_a_fixed_url_confuse_no_runs() {
         102_688, 103_868, 200_856, 201_104, 202_089, 204_303, 204_631, 205_975, 500_194, 501_975,
         503_350, 503_827, 504_864, 506_543, 506_705, 510_554, 511_281,
     ];
-    seeds.into_par_iter().for_each(|seed| {
+    assert_safety_at_a_fixed_url(&seeds);
+}
+
+#[test]
+#[ignore = "some of these seeds give wrong or repeated media: see G4 and G75 in docs/known-issues.md"]
+fn known_failures_at_a_fixed_url_confuse_no_runs() {
+    assert_safety_at_a_fixed_url(&[
+        4188, 4210, 4230, 5422, 8407, 10_722, 12_975, 14_680, 18_013, 18_958, 22_195, 23_619,
+        23_884, 27_146, 34_707, 37_698, 37_756, 43_615, 48_287,
+    ]);
+}
+
+fn assert_safety_at_a_fixed_url(seeds: &[u64]) {
+    seeds.par_iter().copied().for_each(|seed| {
         let violation = run_seed(seed, false, Scope::Safety, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
     });
 }
 
 #[test]
-#[ignore = "properties 4 to 6 fail for some seeds: see the known issues in README.md"]
+#[ignore = "properties 4 to 6 fail for some seeds: see docs/known-issues.md"]
 fn runs_at_a_fixed_url_keep_all_properties() {
     run_seeds(false, Scope::All);
 }

@@ -29,6 +29,16 @@ const MAX_HEADER_BYTES: usize = 2 << 20;
 /// lead is invalid input, which would stay in the clock of all streams.
 const MAX_CLOCK_LEAD_US: i64 = 365 * 86_400 * 1_000_000;
 
+/// `GET /v1/streams/{stream}/sources/clock`, by which a gateway dates its subtitles and events.
+pub(super) async fn get_cluster_time(mut request: IngestRequest) -> IngestResult<Json<i64>> {
+    request.authorize_publisher().await?;
+    request.reject_query()?;
+    let origin = &request.origin;
+    Ok(Json(
+        (origin.require_quorum(origin.wait_for_cluster_time_us())).await?,
+    ))
+}
+
 pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json<SourceStatus>> {
     let stream = request.authorize_publisher().await?;
     request.reject_query()?;

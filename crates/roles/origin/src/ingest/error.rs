@@ -11,6 +11,7 @@ use livetier_node::InvalidToken;
 use livetier_sequencer::Rejection;
 use serde_json::json;
 
+use super::admission::CapacityError;
 use crate::parts::is_disk_full;
 
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +26,8 @@ pub(super) enum IngestError {
     BodyTimeout { timeout_s: u64 },
     #[error("the body paused for longer than {timeout_s} s")]
     BodyIdleTimeout { timeout_s: u64 },
+    #[error(transparent)]
+    OverCapacity(#[from] CapacityError),
     #[error("the memory for uploads is exhausted")]
     Overloaded,
     #[error("no quorum of origins answered in time, so the outcome is unknown")]
@@ -65,6 +68,7 @@ impl IngestError {
             Self::Rejected(Rejection::PreconditionRequired(..)) => {
                 StatusCode::PRECONDITION_REQUIRED
             }
+            Self::OverCapacity(_) => StatusCode::FORBIDDEN,
             Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BodyTimeout { .. } | Self::BodyIdleTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
@@ -106,6 +110,7 @@ impl IntoResponse for IngestError {
             Self::Rejected(Rejection::PreconditionRequired(..)) => {
                 body["reason"] = json!("precondition_required")
             }
+            Self::OverCapacity(_) => body["reason"] = json!("over_capacity"),
             _ => {}
         }
         let mut response = (self.get_status(), message, Json(body)).into_response();

@@ -1,5 +1,6 @@
 //! The ingest API, which `docs/ingest-api.md` describes.
 
+mod admission;
 mod appends;
 mod backlog;
 mod batch;
@@ -17,6 +18,7 @@ mod window;
 
 use std::sync::Arc;
 
+pub(crate) use admission::StreamAdmission;
 use axum::{
     Router,
     extract::{Request, State},
@@ -56,6 +58,10 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(
             "/v1/streams/{stream}/sources/events",
             post(events::post_source_events),
+        )
+        .route(
+            "/v1/streams/{stream}/sources/clock",
+            get(appends::get_cluster_time),
         )
         .route("/v1/streams/{stream}/end", post(streams::end_stream))
         .route(

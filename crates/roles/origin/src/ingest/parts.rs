@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use livetier_manifest::{MediaName, format_media_path};
 use livetier_sequencer::{Command, Conflict, Outcome, PartUpload, Rejection, is_in_final_gap};
 use livetier_timeline::{
-    Checksum, Epoch, MAX_INIT_BYTES, MAX_PART_BYTES, Part, PartKey, Position, Track, validate_name,
+    Checksum, Epoch, MAX_INIT_BYTES, MAX_PART_BYTES, Part, PartKey, Position, Stream, Track,
+    validate_name,
 };
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::time::Instant;
@@ -123,7 +124,7 @@ pub(super) async fn commit_parts(
     entries: &[PartEntry],
 ) -> IngestResult<(Outcome, PartKey)> {
     let origin = &proposer.origin;
-    require_track(proposer, &entries[0].path).await?;
+    admit_upload(proposer, &entries[0].path).await?;
     let id = origin
         .require_quorum(origin.log.create_proposal_id())
         .await?;
@@ -222,12 +223,26 @@ impl PartEntry {
     }
 }
 
-/// Keeps uploads to unknown tracks off the disks.
-async fn require_track(proposer: &Proposer, path: &PartPath) -> IngestResult<()> {
-    if read_track(proposer, path, |_| ()).is_err() {
-        proposer.origin.require_current_state().await?;
+/// Keeps uploads to unknown tracks, and those of a stream that exceeds the capacity, off the disks.
+async fn admit_upload(proposer: &Proposer, path: &PartPath) -> IngestResult<()> {
+    let origin = &proposer.origin;
+    let check_upload = || {
+        let sequencer = &origin.log.read_state().sequencer;
+        let stream = sequencer.find_incarnation(&path.stream, proposer.precondition.epoch)?;
+        find_track(stream, path)?;
+        Ok((origin.admission).admit_part(sequencer, stream, &origin.context.config().origin)?)
+    };
+    if check_upload().is_ok() {
+        return Ok(());
     }
-    Ok(read_track(proposer, path, |_| ())?)
+    origin.require_current_state().await?;
+    check_upload()
+}
+
+fn find_track<'a>(stream: &'a Stream, path: &PartPath) -> Result<&'a Track, Rejection> {
+    let track = stream.definition.find_track(&path.track);
+    let track = track.ok_or_else(|| Rejection::UnknownTrack(path.track.clone()))?;
+    Ok(&stream.tracks[usize::from(track)])
 }
 
 /// The local state may be stale.
@@ -240,9 +255,7 @@ fn read_track<T>(
     let stream = state
         .sequencer
         .find_incarnation(&path.stream, proposer.precondition.epoch)?;
-    let track = stream.definition.find_track(&path.track);
-    let track = track.ok_or_else(|| Rejection::UnknownTrack(path.track.clone()))?;
-    Ok(read(&stream.tracks[usize::from(track)]))
+    find_track(stream, path).map(read)
 }
 
 pub(super) fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {

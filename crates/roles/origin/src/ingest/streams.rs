@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use http::{StatusCode, header::CONTENT_TYPE};
-use livetier_node::{Permission, Role};
+use livetier_node::Permission;
 use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
 use livetier_timeline::{Epoch, Segment, Stream, TrackDefinition, TrackId};
 use serde::Deserialize;
@@ -251,10 +251,7 @@ pub(super) async fn put_steering(mut request: IngestRequest) -> IngestResult {
     request.reject_query()?;
     let (update, origin) = (request.read_json().await?, request.origin.clone());
     let config = origin.context.config();
-    let providers = config
-        .nodes_with_role(Role::Edge)
-        .filter_map(|edge| edge.provider.clone())
-        .collect();
+    let providers = config.iter_providers().cloned().collect();
     request
         .commit_command(Command::Steer { update, providers })
         .await?;

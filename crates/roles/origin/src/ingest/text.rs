@@ -71,7 +71,7 @@ pub(super) async fn post_cues(mut request: IngestRequest) -> IngestResult {
         clock: CueClock::for_timestamps(input.has_mpeg2_times),
         cues: input.cues,
         extent: end_us.map_or(TextExtent::Unknown, TextExtent::Until),
-        age_us: 0,
+        arrived_at_us: None,
     };
     if let Some(date) = query.date {
         let cues = upload.cues.into_iter();

@@ -23,7 +23,7 @@ use tokio::{
 use super::{
     INPUT_QUEUE_LENGTH, Operation, PositionFile, Proposal, ProposalId,
     proposals::{PendingProposals, Reply},
-    snapshots::{StoredSnapshot, store_snapshot},
+    snapshots::{LogLimits, StoredSnapshot, store_snapshot},
 };
 use crate::{Origin, parts::PartReference};
 
@@ -59,6 +59,7 @@ pub(crate) struct Driver {
     inputs: mpsc::Receiver<Input>,
     /// The size of the applied entries at which a snapshot replaces them.
     max_log_bytes: u64,
+    limits: LogLimits,
     proposals: PendingProposals,
     reads: VecDeque<(u64, oneshot::Sender<()>)>,
     /// The identifier and the start of the latest periodic read.
@@ -84,7 +85,8 @@ impl Driver {
         disk: Disk,
         position_file: Option<PositionFile>,
         inputs: mpsc::Receiver<Input>,
-        max_log_bytes: u64,
+        limits: LogLimits,
+        log_scale: u64,
     ) -> Self {
         let now = Instant::now();
         Self {
@@ -95,7 +97,8 @@ impl Driver {
             disk: Arc::new(disk),
             position_file,
             inputs,
-            max_log_bytes,
+            max_log_bytes: limits.compute_limit(log_scale),
+            limits,
             proposals: PendingProposals::default(),
             reads: VecDeque::new(),
             write_task: JoinSet::new(),
@@ -106,6 +109,11 @@ impl Driver {
             last_tick: (0, now),
             now,
         }
+    }
+
+    /// See [`Disk::get_snapshot_bytes`].
+    pub fn get_snapshot_bytes(&self) -> u64 {
+        self.disk.get_snapshot_bytes()
     }
 
     /// See [`Replica::mark_copied_disk`].
@@ -228,6 +236,7 @@ impl Driver {
         let Some(stored) = stored else {
             return;
         };
+        self.max_log_bytes = self.limits.compute_limit(stored.log_scale);
         if stored.ends_fencing {
             tracing::warn!(
                 "a recovery has abandoned this origin's history, so it has discarded its log"

@@ -23,6 +23,7 @@ use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use position::PositionFile;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+pub(crate) use snapshots::{LogLimits, pack_pages};
 pub(crate) use stamp::{is_copied_directory, update_stamp};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
@@ -72,7 +73,7 @@ impl ReplicatedLog {
         seed: u64,
         disk: Disk,
         position_file: Option<PositionFile>,
-        max_log_bytes: u64,
+        limits: LogLimits,
     ) -> Result<(Self, Driver)> {
         let snapshot = disk.read_snapshot()?;
         let mut state = snapshot
@@ -80,6 +81,8 @@ impl ReplicatedLog {
             .map(ReplicatedState::from_snapshot)
             .transpose()?
             .unwrap_or_default();
+        let log_scale = snapshot.as_ref().map_or(1, snapshots::compute_log_scale);
+        drop(snapshot);
         let mut random = StdRng::seed_from_u64(seed);
         let mut replica = Replica::new(
             id,
@@ -118,7 +121,7 @@ impl ReplicatedLog {
         };
         Ok((
             log,
-            Driver::new(replica, disk, position_file, receiver, max_log_bytes),
+            Driver::new(replica, disk, position_file, receiver, limits, log_scale),
         ))
     }
 

@@ -26,7 +26,7 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WRITE_TIME_MS: i64 = 250;
 
 #[derive(Serialize, Deserialize)]
-struct Stamp {
+struct FileTimes {
     /// By the file system's clock.
     changed_at_ms: i64,
     /// Release 0.2.0 stored the Unix time here, and the encoding is positional.
@@ -46,7 +46,7 @@ pub(crate) fn is_copied_directory(data_dir: &Path) -> io::Result<bool> {
     };
     let mut encoded = Vec::new();
     file.read_to_end(&mut encoded)?;
-    let stamp: Stamp = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+    let stamp: FileTimes = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
     let metadata = file.metadata()?;
     // After a power cut the change time can be the earlier one, because only the content is synced.
     let latest_change_ms = stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS);
@@ -108,7 +108,7 @@ fn write_stamp(data_dir: &Path) -> io::Result<()> {
         .open(data_dir.join(STAMP_PATH))?;
     file.set_modified(SystemTime::now())?;
     let metadata = file.metadata()?;
-    let stamp = Stamp {
+    let stamp = FileTimes {
         changed_at_ms: get_change_time_ms(&metadata),
         reserved: 0,
         file_identity: get_file_identity(&metadata),
@@ -141,7 +141,7 @@ mod tests {
         assert!(!is_copied_directory(directory.path()).unwrap());
         write_stamp(directory.path()).unwrap();
         let path = directory.path().join(STAMP_PATH);
-        let mut stamp: Stamp = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
+        let mut stamp: FileTimes = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
         stamp.changed_at_ms += offset_ms;
         fs::write(path, postcard::to_vec(&stamp).unwrap()).unwrap();
         directory

@@ -1,10 +1,11 @@
 //! The replicated state: the sequencer, behind a filter that applies each proposal at most once.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use livetier_consensus::{Branch, Entry, LogId, Snapshot};
+use livetier_encoding::Blob;
 use livetier_sequencer::{
     Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier,
     sources::{AppendRequest, SourceCommand},
@@ -87,21 +88,37 @@ impl ReplicatedState {
             [FORMAT_VERSION, encoded @ ..] => Ok(livetier_encoding::decode(encoded)?),
             _ => Self::from_old_snapshot(snapshot),
         };
-        Ok(Self {
+        let mut state = Self {
             branches: snapshot.branches.clone(),
             ..state.context("the snapshot has an unknown format")?
-        })
+        };
+        let mut pages = snapshot.pages.iter().cloned();
+        let is_complete =
+            (state.sequencer.iter_packed_pages()).all(|queue| queue.attach_pages(&mut pages));
+        ensure!(
+            is_complete && pages.next().is_none(),
+            "the snapshot's {} pages have an unknown format, or are not those of its state",
+            snapshot.pages.len()
+        );
+        Ok(state)
     }
 
-    pub fn to_snapshot(&self) -> Snapshot {
+    /// Returns the packed pages, which a snapshot has outside its state.
+    pub fn into_pages(mut self) -> Vec<Arc<Blob>> {
+        self.detach_pages()
+    }
+
+    pub fn into_snapshot(mut self) -> Snapshot {
+        let pages = self.detach_pages();
         let state = match &self.old {
             Some(old) => old.encode().into(),
-            None => encode_with_version(self),
+            None => encode_with_version(&self),
         };
         Snapshot {
             last: self.applied,
             state,
-            branches: self.branches.clone(),
+            pages,
+            branches: self.branches,
         }
     }
 
@@ -143,6 +160,12 @@ impl ReplicatedState {
             expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
             nonce,
         }
+    }
+
+    fn detach_pages(&mut self) -> Vec<Arc<Blob>> {
+        let mut pages = Vec::new();
+        (self.sequencer.iter_packed_pages()).for_each(|queue| queue.detach_pages(&mut pages));
+        pages
     }
 
     /// Makes shields and edges load a new tail, and gives all later media new URIs. The playlists

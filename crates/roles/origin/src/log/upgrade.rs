@@ -112,7 +112,8 @@ mod tests {
                 );
             }
             if index % 70 == 0 {
-                states[1] = ReplicatedState::from_snapshot(&states[1].to_snapshot()).unwrap();
+                states[1] =
+                    ReplicatedState::from_snapshot(&states[1].clone().into_snapshot()).unwrap();
             }
             if index % 100 == 0 {
                 let [live, restarted] = states.clone().map(|mut state| {

@@ -43,7 +43,7 @@ impl Origin {
     ) -> Result<Result<Outcome, Rejection>, CommitError> {
         let status = self.log.get_status();
         let commit = match status.leader.filter(|id| status.is_distant[id.index()]) {
-            Some(leader) => self.write_and_delegate(staged, proposal, leader).await?,
+            Some(leader) => Box::pin(self.write_and_delegate(staged, proposal, leader)).await?,
             None => {
                 let write = self.write_to_quorum(staged);
                 write.await.map_err(CommitError::NotStored)?;

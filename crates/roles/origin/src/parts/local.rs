@@ -15,7 +15,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use crate::{Origin, peers::Urgency};
 
 const CACHE_BYTES: usize = 32 << 20;
-const MAX_CACHED_PARTS: usize = 4096;
+const MAX_CACHED_PARTS: usize = 16_384;
 /// The parts that may be on their way to one disk.
 const WRITE_BUDGET_BYTES: usize = 32 << 20;
 /// Smaller writes count as this size, which limits the number of blocked threads.
@@ -100,8 +100,8 @@ impl Origin {
         for (checksum, bytes) in parts.iter() {
             is_repeated &= !self.parts.cache.lock().insert_part(*checksum, bytes);
         }
-        is_repeated |= (parts.first())
-            .is_some_and(|(checksum, _)| self.parts.announcements.lock().contains(checksum));
+        is_repeated |=
+            (parts.first()).is_some_and(|(checksum, _)| self.parts.is_announced(*checksum));
         StagedParts {
             parts,
             pinned_until_ms,
@@ -186,6 +186,10 @@ impl Origin {
 }
 
 impl StagedParts {
+    pub fn count_bytes(&self) -> usize {
+        self.parts.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
     pub fn list_checksums(&self) -> Vec<Checksum> {
         self.parts.iter().map(|(checksum, _)| *checksum).collect()
     }
@@ -199,8 +203,9 @@ impl Default for WriteBudget {
 
 impl WriteBudget {
     pub async fn reserve_write(&self, staged: &StagedParts) -> WritePermit {
-        let size: usize = staged.parts.iter().map(|(_, bytes)| bytes.len()).sum();
-        let size = size.clamp(MIN_WRITE_BYTES, WRITE_BUDGET_BYTES);
+        let size = staged
+            .count_bytes()
+            .clamp(MIN_WRITE_BYTES, WRITE_BUDGET_BYTES);
         let permit = self.0.clone().acquire_many_owned(size as u32).await;
         permit.expect("the semaphore is never closed")
     }
@@ -230,6 +235,10 @@ impl LocalParts {
         announcements.push_back(checksum);
     }
 
+    pub fn is_announced(&self, checksum: Checksum) -> bool {
+        self.announcements.lock().contains(&checksum)
+    }
+
     /// Returns when this process has synced all of `checksums`, and pinned them until `until_ms`.
     pub async fn wait_until_synced(&self, checksums: &[Checksum], until_ms: u64) {
         let is_synced = |checksum| {
@@ -244,11 +253,16 @@ impl LocalParts {
         }
     }
 
-    /// Removes the pins that have expired at `clock_ms`, and returns the others.
-    pub(super) fn expire_pins(&self, clock_ms: u64) -> Vec<Checksum> {
+    /// Removes the pins that have expired at `clock_ms`.
+    pub(super) fn expire_pins(&self, clock_ms: u64) {
         let mut pins = self.pins.lock();
         pins.retain(|_, pin| pin.until_ms >= clock_ms);
-        pins.keys().copied().collect()
+        let capacity = 4 * pins.len();
+        pins.shrink_to(capacity);
+    }
+
+    pub(super) fn list_pinned_parts(&self) -> Vec<Checksum> {
+        self.pins.lock().keys().copied().collect()
     }
 
     fn pin_parts(&self, staged: &StagedParts) {

@@ -27,12 +27,7 @@ const READ_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Origin {
-    /// Sends `staged` to all three disks, and returns when two have synced it.
-    pub async fn write_to_quorum(self: &Arc<Self>, staged: &StagedParts) -> io::Result<()> {
-        self.write_copies(staged, |_, _| {}).await
-    }
-
-    /// Like [`Self::write_to_quorum`], and calls `observe` with the result of each attempt.
+    /// Like [`Self::write_to_quorum`] without a batch. It calls `observe` with the result of each attempt.
     pub(super) async fn write_copies(
         self: &Arc<Self>,
         staged: &StagedParts,

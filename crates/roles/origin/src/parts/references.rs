@@ -1,12 +1,14 @@
 //! The parts that the replicated state refers to: those of the timeline, and those of recordings.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use livetier_sequencer::{
     Sequencer,
     sources::{AppendRequest, SourcePart},
 };
-use livetier_timeline::{Checksum, Epoch, Part, PartKey, PartLookup};
+use livetier_timeline::{
+    Checksum, Epoch, PagedDeque, Part, PartKey, PartLookup, Segment, Stream, Track, TrackId,
+};
 
 use crate::Origin;
 
@@ -86,48 +88,79 @@ impl RecordingKey {
     }
 }
 
-impl Origin {
-    /// Calls `visit` with the parts of each track, oldest first. The state is locked only while one
-    /// stream is copied. Recordings come first, so that no part is missed that is published and
-    /// leaves its recording meanwhile.
-    pub(super) fn visit_tracks(&self, mut visit: impl FnMut(Vec<PartReference>)) {
-        let names = {
-            let sequencer = &self.log.read_state().sequencer;
-            Vec::from_iter(sequencer.list_source_streams().map(String::from))
-        };
-        for name in names {
-            let tracks = list_recorded_parts(&self.log.read_state().sequencer, &name);
-            tracks.into_iter().for_each(&mut visit);
+/// A copy of one track, which shares its pages with the state.
+pub(super) enum TrackParts {
+    Published(PartKey, PagedDeque<Segment>),
+    Recorded(Arc<RecordingKey>, PagedDeque<SourcePart>),
+}
+
+impl TrackParts {
+    /// Returns the checksums, oldest first.
+    pub fn list_checksums(&self) -> Vec<Checksum> {
+        match self {
+            Self::Published(_, segments) => segments.list_checksums(),
+            Self::Recorded(_, parts) => parts.list_checksums(),
         }
-        let epochs = {
-            let sequencer = &self.log.read_state().sequencer;
-            Vec::from_iter(sequencer.timeline().streams().map(|stream| stream.epoch))
-        };
-        for epoch in epochs {
-            let tracks = list_published_parts(&self.log.read_state().sequencer, epoch);
-            tracks.into_iter().for_each(&mut visit);
+    }
+
+    /// Returns the part at `offset` in [`Self::list_checksums`].
+    pub fn get_reference(&self, offset: usize) -> PartReference {
+        match self {
+            &Self::Published(key, ref segments) => {
+                let index = key.index + offset as u64;
+                let segment = &segments
+                    [segments.partition_point(|segment| segment.part_indices().end <= index)];
+                let part = &segment.parts[(index - segment.first_part_index) as usize];
+                PartReference::from_published((PartKey { index, ..key }, part))
+            }
+            Self::Recorded(key, parts) => PartReference::from_recorded(key, &parts[offset]),
         }
     }
 }
 
-fn list_recorded_parts(sequencer: &Sequencer, stream: &str) -> Vec<Vec<PartReference>> {
+impl Origin {
+    /// Iterates over all tracks with stored bytes. The state is locked only while one stream is copied.
+    /// Recordings come first, so that no part is missed that is published and leaves its recording
+    /// meanwhile.
+    pub(super) fn iter_tracks(&self) -> impl Iterator<Item = TrackParts> {
+        let names = {
+            let sequencer = &self.log.read_state().sequencer;
+            Vec::from_iter(sequencer.list_source_streams().map(String::from))
+        };
+        let list_epochs = || {
+            let sequencer = &self.log.read_state().sequencer;
+            Vec::from_iter(sequencer.timeline().streams().map(|stream| stream.epoch))
+        };
+        let recorded = (names.into_iter())
+            .flat_map(|name| copy_recorded_tracks(&self.log.read_state().sequencer, &name));
+        let published = (iter::once_with(list_epochs).flatten())
+            .flat_map(|epoch| copy_published_tracks(&self.log.read_state().sequencer, epoch));
+        recorded.chain(published)
+    }
+}
+
+fn copy_recorded_tracks(sequencer: &Sequencer, stream: &str) -> Vec<TrackParts> {
     let recordings = sequencer.list_sources(stream).flat_map(|(id, source)| {
         source.tracks.iter().map(move |(track, recording)| {
-            let key = RecordingKey::new(stream, id, track);
-            let parts = recording.parts.iter();
-            Vec::from_iter(parts.map(|part| PartReference::from_recorded(&key, part)))
+            TrackParts::Recorded(
+                RecordingKey::new(stream, id, track),
+                recording.parts.clone(),
+            )
         })
     });
     recordings.collect()
 }
 
-fn list_published_parts(sequencer: &Sequencer, epoch: Epoch) -> Vec<Vec<PartReference>> {
-    let Some(stream) = sequencer.timeline().get_stream(epoch) else {
-        return Vec::new();
+fn copy_published_tracks(sequencer: &Sequencer, epoch: Epoch) -> Vec<TrackParts> {
+    let stream = sequencer.timeline().get_stream(epoch);
+    let tracks = stream.into_iter().flat_map(Stream::iter_media_tracks);
+    let copy_track = |(id, track): (TrackId, &Track)| {
+        let first_key = PartKey {
+            epoch,
+            track: id,
+            index: (track.segments().front()).map_or(0, |segment| segment.first_part_index),
+        };
+        TrackParts::Published(first_key, track.segments().clone())
     };
-    let mut tracks = vec![Vec::new(); stream.tracks.len()];
-    for (key, part) in stream.iter_parts() {
-        tracks[usize::from(key.track)].push(PartReference::from_published((key, part)));
-    }
-    tracks
+    tracks.map(copy_track).collect()
 }

@@ -17,7 +17,7 @@ use livetier_timeline::{Checksum, Epoch};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::references::{Owner, PartReference};
+use super::references::{PartReference, TrackParts};
 use crate::{Origin, peers::Urgency};
 
 /// A part is checked this long after its commit, when the third copy has normally arrived.
@@ -143,6 +143,7 @@ impl Repairer {
             self.checked_barrier = mem::replace(&mut self.unchecked_barrier, barrier);
             let committed = mem::take(&mut *origin.repairs.committed.lock());
             let mut parts = mem::replace(&mut self.unchecked, committed);
+            (origin.parts.store).retain_missing(&mut parts, |part| part.checksum);
             parts.retain(|part| is_missing(origin, part));
             self.missing.extend(group_references(parts));
         }
@@ -254,17 +255,28 @@ fn is_missing(origin: &Origin, part: &PartReference) -> bool {
 
 /// Returns all missing parts, ordered so that those nearest to their live edge come last.
 fn list_missing_parts(origin: &Origin) -> Vec<MissingPart> {
-    let mut missing = Vec::new();
-    origin.visit_tracks(|parts| {
-        if let Some(Owner::Timeline(key)) = parts.first().map(|part| &part.owner)
-            && is_superseded(origin, key.epoch)
-        {
-            return;
-        }
-        let newest_first = parts.into_iter().rev().enumerate();
-        missing
-            .extend(newest_first.filter(|(_, part)| !origin.parts.store.contains(part.checksum)));
+    let is_current = |track: &TrackParts| !matches!(track, TrackParts::Published(key, _) if is_superseded(origin, key.epoch));
+    let (mut tracks, mut total_count) = (Vec::new(), 0);
+    let checksums = origin.iter_tracks().filter(is_current).flat_map(|track| {
+        let (checksums, start) = (track.list_checksums(), total_count);
+        total_count += checksums.len();
+        tracks.push((track, start..total_count));
+        checksums
     });
+    let positions = origin.parts.store.find_missing_parts(checksums);
+    let mut positions = positions
+        .into_iter()
+        .map(|position| position as usize)
+        .peekable();
+    let mut missing = Vec::new();
+    for (track, range) in tracks {
+        while let Some(position) = positions.next_if(|position| range.contains(position)) {
+            missing.push((
+                range.end - position,
+                track.get_reference(position - range.start),
+            ));
+        }
+    }
     missing.sort_by_key(|(distance, _)| Reverse(*distance));
     group_references(missing.into_iter().map(|(_, part)| part).collect())
 }

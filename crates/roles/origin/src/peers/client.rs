@@ -1,13 +1,14 @@
 //! The requests that an origin sends to one peer.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures::StreamExt;
 use http::Method;
 use livetier_consensus::{Envelope, HEARTBEAT_INTERVAL};
-use livetier_timeline::Checksum;
+use livetier_encoding::Blob;
+use livetier_timeline::{Checksum, MAX_PART_BYTES};
 use parking_lot::Mutex;
 use tokio::{
     sync::broadcast::{self, error::RecvError},
@@ -16,7 +17,7 @@ use tokio::{
 
 use super::{
     CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH,
-    connection::Connection, rotation::Rotation,
+    connection::Connection, rotation::Rotation, transfer::encode_parts,
 };
 use crate::{
     host::Host,
@@ -92,10 +93,10 @@ impl Peer {
             "{PARTS_PATH}/{}?pinned_until_ms={}",
             staged.parts[0].0, staged.pinned_until_ms
         );
-        let body = livetier_encoding::encode(&staged.parts);
+        let body = encode_parts(&staged.parts);
         drop(staged);
         let connection = self.live.select_connection(is_distant);
-        let request = connection.send_request(Method::PUT, &path, body.into());
+        let request = connection.send_request(Method::PUT, &path, body);
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }
 
@@ -144,10 +145,13 @@ impl Peer {
     }
 
     /// A snapshot can have any size, so the timeout applies to each chunk.
-    pub async fn fetch_snapshot(&self) -> io::Result<Vec<u8>> {
+    /// The peer omits the bytes of `known_pages`.
+    pub async fn fetch_snapshot(&self, known_pages: &[Arc<Blob>]) -> io::Result<Vec<u8>> {
+        let ids = known_pages.iter().flat_map(|page| page.id);
+        let ids = Vec::from_iter(ids.take(MAX_PART_BYTES as usize));
         let request = self
             .bulk
-            .open_response(Method::GET, SNAPSHOT_PATH, Body::empty());
+            .open_response(Method::GET, SNAPSHOT_PATH, ids.into());
         let mut chunks = timeout(FETCH_TIMEOUT, request).await??.into_data_stream();
         let mut encoded = Vec::new();
         while let Some(chunk) = timeout(FETCH_TIMEOUT, chunks.next()).await? {

@@ -4,6 +4,7 @@ mod client;
 mod connection;
 mod rotation;
 pub(crate) mod server;
+mod transfer;
 
 use std::{io, sync::Arc};
 

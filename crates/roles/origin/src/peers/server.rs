@@ -29,14 +29,13 @@ use tokio_util::{
 use super::{
     CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH,
     PROPOSALS_PATH, SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_PATH, limit_unsent_bytes,
+    transfer::decode_parts,
 };
 use crate::{
     Origin,
     parts::{StagedParts, is_disk_full},
 };
 
-/// The largest upload, with room for the checksums and lengths of a batch.
-const MAX_BODY_BYTES: usize = MAX_PART_BYTES as usize + (64 << 10);
 const MAX_STREAMS: u32 = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -68,7 +67,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
             StatusCode::UPGRADE_REQUIRED,
             "no supported protocol version has this path",
         ))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(DefaultBodyLimit::max(MAX_PART_BYTES as usize))
         .with_state(origin)
 }
 
@@ -137,10 +136,14 @@ async fn receive_messages(State(origin): State<Arc<Origin>>, body: Body) {
     }
 }
 
-async fn get_snapshot(State(origin): State<Arc<Origin>>) -> Vec<u8> {
-    origin
-        .run_blocking(|origin| origin.log.build_snapshot().encode())
-        .await
+/// The request's body has the identifiers of the pages that the peer holds.
+async fn get_snapshot(State(origin): State<Arc<Origin>>, known_ids: Bytes) -> Body {
+    let encode_snapshot = move |origin: &Origin| {
+        let known_ids = known_ids.as_chunks().0.iter().copied().collect();
+        origin.log.build_snapshot().encode_chunks(known_ids)
+    };
+    let chunks = origin.run_blocking(encode_snapshot).await;
+    Body::from_stream(futures::stream::iter(chunks.map(io::Result::Ok)))
 }
 
 async fn get_part(
@@ -186,12 +189,7 @@ async fn put_parts(
             "the parts in the body are corrupt".into(),
         )
     };
-    let body = axum::body::to_bytes(body, MAX_BODY_BYTES).await;
-    let body = body.map_err(|_| create_error())?;
-    let parts: Vec<(Checksum, Bytes)> =
-        livetier_encoding::decode(&body).map_err(|_| create_error())?;
-    drop(body);
-    let (checksums, bodies): (Vec<_>, _) = parts.into_iter().unzip();
+    let (checksums, bodies) = decode_parts(body).await.map_err(|_| create_error())?;
     let staged = origin.stage_parts(bodies, query.pinned_until_ms).await;
     if staged
         .parts

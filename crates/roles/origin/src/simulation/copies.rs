@@ -4,6 +4,7 @@ use std::{io, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::body::Body;
+use futures::{FutureExt, future::try_join_all};
 use http::{Method, Request};
 use livetier_timeline::Checksum;
 use tokio::{
@@ -13,7 +14,7 @@ use tokio::{
 use tower::ServiceExt;
 
 use super::{cluster::Cluster, disk::Image, network::Route, schedule::run_in_virtual_time};
-use crate::peers::Urgency;
+use crate::{parts::StagedParts, peers::Urgency};
 
 const BODY: &[u8] = b"<the part under test>";
 
@@ -80,6 +81,35 @@ fn failed_copy_is_repeated_or_reported_while_one_origin_is_down() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn concurrent_small_parts_share_their_writes_although_an_upload_is_cancelled() {
+    run_without_publishers(async |cluster| {
+        let origin = cluster.machines[0].origin.clone().unwrap();
+        let bodies = Vec::from_iter((0..100).map(|index| format!("<batched part {index}>")));
+        let mut staged = Vec::new();
+        for body in &bodies {
+            let bodies = vec![body.clone().into()];
+            staged.push(origin.stage_parts(bodies, u64::MAX).await);
+        }
+        ensure!(origin.write_to_quorum(&staged[0]).now_or_never().is_none());
+        try_join_all(staged[1..].iter().map(|part| origin.write_to_quorum(part))).await?;
+        for body in &bodies[1..] {
+            let machines = cluster.machines.iter();
+            let holders =
+                machines.filter(|machine| machine.disk.lock().has_synced_copy(body.as_bytes()));
+            ensure!(holders.count() >= 2, "{body} has fewer than two copies");
+        }
+        sleep(Duration::from_millis(100)).await;
+        for machine in &cluster.machines[1..] {
+            let peer = machine.origin.as_ref().unwrap();
+            let is_announced = |part: &&StagedParts| peer.parts.is_announced(part.parts[0].0);
+            let request_count = staged.iter().filter(is_announced).count();
+            ensure!(request_count == 1, "a peer got {request_count} requests");
+        }
+        Ok(())
+    });
 }
 
 #[test]

@@ -41,9 +41,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[test]
 fn error_at_each_call_site_loses_no_part() {
-    let [early_sites, mut sites] =
+    let [early_sites, idle_sites] =
         [false, true].map(|has_idle_period| run_workload(None, has_idle_period).unwrap());
-    sites.extend(early_sites.iter().cloned());
+    let sites = &early_sites | &idle_sites;
     let calls = BTreeSet::from_iter(sites.iter().map(|site| (site.call, &site.file_kind[..])));
     println!("{} call sites", sites.len());
     for expected in [
@@ -72,7 +72,8 @@ fn error_at_each_call_site_loses_no_part() {
             let (site, _) = &error;
             let is_part_read =
                 matches!(site.call, Call::Open | Call::Read) && site.file_kind.ends_with(".parts");
-            let has_idle_period = is_part_read || !early_sites.contains(site);
+            let has_idle_period =
+                !early_sites.contains(site) || (is_part_read && idle_sites.contains(site));
             let failure = run_workload(Some(error.clone()), has_idle_period).err()?;
             Some(format!("{error:?}: {failure}"))
         })

@@ -328,7 +328,7 @@ impl Schedule {
         .await
     }
 
-    async fn cut_power(&mut self, index: usize) -> Result<()> {
+    pub async fn cut_power(&mut self, index: usize) -> Result<()> {
         self.cluster.machines[index].clear_memory();
         self.edit_disk(index, |_, _| {}).await
     }

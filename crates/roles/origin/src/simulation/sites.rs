@@ -113,11 +113,11 @@ impl Sites {
 }
 
 #[test]
-fn upload_is_acknowledged_after_one_round_trip() {
+fn upload_is_acknowledged_after_two_round_trips() {
     Sites::run_test(async |mut sites| {
         for _ in 0..50 {
             let duration = sites.measure_upload().await?;
-            ensure!(duration < Duration::from_millis(115), "{duration:?}");
+            ensure!(duration < Duration::from_millis(195), "{duration:?}");
         }
         Ok(())
     });
@@ -128,7 +128,7 @@ fn stalled_transfer_to_the_leader_is_replaced_by_the_third_copy() {
     Sites::run_test(async |mut sites| {
         sites.cut_writes_to(&[LEADER]);
         let duration = sites.measure_upload().await?;
-        ensure!(duration < Duration::from_millis(280), "{duration:?}");
+        ensure!(duration < Duration::from_millis(360), "{duration:?}");
         Ok(())
     });
 }
@@ -144,7 +144,7 @@ fn record_with_one_copy_neither_commits_nor_blocks_the_log() {
             for _ in 0..10 {
                 let operation = Operation::Command(Command::ReportFullDisks);
                 let commit = origin.log.commit_operation(operation);
-                timeout(Duration::from_millis(115), commit)
+                timeout(Duration::from_millis(195), commit)
                     .await
                     .context("the log is blocked")??;
             }

@@ -1,10 +1,14 @@
 //! The snapshot file of a running origin.
 
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 
-use super::{cluster::Cluster, schedule::run_in_virtual_time};
+use super::{
+    cluster::{Cluster, Loss, Machine},
+    disk::Image,
+    schedule::run_in_virtual_time,
+};
 
 const DURATION: Duration = Duration::from_secs(30);
 
@@ -45,6 +49,59 @@ fn deleted_snapshot_is_written_again() {
                 .run_until(Duration::from_secs(2), has_recovered)
                 .await?
         );
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Returns the page files of the origin `index`, which must be running.
+fn list_page_files(cluster: &Cluster, index: usize) -> Vec<PathBuf> {
+    let origin = cluster.machines[index].origin.as_ref().unwrap();
+    let entries = fs::read_dir(origin.context.node().data_dir.join("log")).unwrap();
+    let entries = entries.map(Result::unwrap);
+    let page_files =
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("pages-"));
+    page_files.map(|entry| entry.path()).collect()
+}
+
+#[test]
+fn packed_pages_outlast_a_power_cut_and_are_replaced_from_a_peer() {
+    run_in_virtual_time(0, async |mut schedule| {
+        let has_pages =
+            |cluster: &Cluster| (0..3).all(|index| list_page_files(cluster, index).len() > 2);
+        let check_recovery = async |cluster: &mut Cluster| {
+            cluster.heal_faults().await?;
+            let is_ready = |cluster: &Cluster| cluster.machines.iter().all(Machine::is_ready);
+            let part_count = cluster.acknowledged.len();
+            cluster.run_until(Duration::from_secs(3), |_| false).await?;
+            ensure!(cluster.run_until(DURATION, is_ready).await?);
+            cluster.audit_parts(part_count)
+        };
+        ensure!(schedule.cluster.run_until(5 * DURATION, has_pages).await?);
+        for index in 0..3 {
+            schedule.cut_power(index).await?;
+        }
+        let cluster = &mut schedule.cluster;
+        check_recovery(cluster).await?;
+
+        // The origin falls behind the log, and needs only the peer's later pages.
+        cluster.kill_origin(0).await;
+        cluster.run_until(DURATION, |_| false).await?;
+        check_recovery(cluster).await?;
+
+        let path = list_page_files(cluster, 1).remove(0);
+        cluster.kill_origin(1).await;
+        cluster.machines[1]
+            .disk
+            .lock()
+            .overwrite_file(&path, vec![0; 100]);
+        check_recovery(cluster).await?;
+
+        cluster.kill_origin(2).await;
+        cluster.loss = Some(Loss::Replaced { index: 2 });
+        cluster.machines[2].disk.lock().restore_image(&Image::new());
+        check_recovery(cluster).await?;
+        ensure!(!list_page_files(cluster, 2).is_empty());
         Ok(())
     })
     .unwrap();

@@ -230,6 +230,12 @@ async fn rewinds_leave_live_parts_their_bitrate_on_a_full_link() {
         }
         let path = Path::new(ladder.build_path(utilization, round_trip_ms));
         let follower = Follower::start(ladder.build_options(RelayRole::Edge, &[&path])).await;
+        for name in ["final", "replay"] {
+            let find_epoch = |_, timeline: &livetier_timeline::Timeline| timeline.find_epoch(name);
+            let epoch = follower.relay.read_timeline(find_epoch).flatten();
+            follower.relay.request_stream(epoch.unwrap());
+        }
+        sleep(Duration::from_secs(3)).await;
         for keys in keys.chunks(100).map(<[_]>::to_vec) {
             let relay = follower.relay.clone();
             tokio::spawn(async move {

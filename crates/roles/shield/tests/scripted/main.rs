@@ -17,9 +17,11 @@ use livetier_relay::{
 };
 use livetier_shield::DiskCache;
 use livetier_timeline::{Checksum, PartKey};
-use livetier_wire::{CallerRole, FetchError, PartHeader, ProbeError, client::Connection};
+use livetier_wire::{
+    CallerRole, FetchError, FetchRequest, PartHeader, ProbeError, client::Connection,
+};
 use path::{Path, PathSpec};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const PART_LENGTH: usize = 50_000;
 /// More than the flow-control window of one stream.
@@ -179,6 +181,30 @@ async fn late_record_does_not_extend_the_time_to_answer_a_held_fetch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pause_of_an_idle_shield_does_not_shorten_the_timeout_of_a_rewind() {
+    let fixture = Fixture::start(1, 1000, None).await;
+    let (connection, script) = (
+        fixture.connect_edge().await,
+        fixture.origins[0].script_fetch(fixture.key),
+    );
+    tokio::time::advance(Duration::from_millis(200)).await;
+    sleep(Duration::from_millis(10)).await;
+    let request = FetchRequest {
+        timeout_ms: Some(850),
+        ..FetchRequest::new(fixture.key, Priority::Rewind)
+    };
+    let send_part = async {
+        sleep(Duration::from_millis(550)).await;
+        script.send_chunk(fixture.bytes.clone());
+    };
+    let (response, ()) = tokio::join!(connection.fetch_part(request), send_part);
+    assert_eq!(
+        read_body(response.unwrap().unwrap()).await,
+        Some(fixture.bytes.clone())
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn saturated_connection_sheds_rewinds_in_time_and_delays_no_other() {
     let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
     read_body(fixture.open_response().await).await.unwrap();
@@ -212,7 +238,7 @@ async fn saturated_connection_sheds_rewinds_in_time_and_delays_no_other() {
 async fn shutdown_refuses_held_fetches_and_finishes_transfers() {
     let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
     let (connection, response) = (fixture.connect_edge().await, fixture.open_response().await);
-    let mut feed = connection.open_feed(None).await.unwrap();
+    let mut feed = connection.open_feed(&Default::default()).await.unwrap();
     feed.read_message().await.unwrap();
     fixture.shutdown.cancel();
     let held = fetch_part(
@@ -234,7 +260,7 @@ async fn shutdown_closes_a_connection_after_its_last_transfer() {
     let transport = connect_in_memory(&fixture.server, CallerRole::Edge, Default::default());
     let (connection, driver) = Connection::perform_handshake(transport).await.unwrap();
     let driver = tokio::spawn(driver);
-    let _feed = connection.open_feed(None).await.unwrap();
+    let _feed = connection.open_feed(&Default::default()).await.unwrap();
     let response = fetch_part(&connection, fixture.key, Priority::Live).await;
     fixture.shutdown.cancel();
     tokio::time::sleep(Duration::from_millis(100)).await;

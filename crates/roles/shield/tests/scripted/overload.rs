@@ -62,6 +62,11 @@ async fn rewinds_from_two_shields_leave_live_parts_their_share_of_the_edges_link
     let (mut edge, mut events) = start_edge(shields, 0);
     let (mut commit_times_ms, mut max_delay_ms) = (BTreeMap::new(), 0);
     let (mut next_msn, mut open_count, mut segment_bytes) = (0, 0, 0);
+    let live_viewer = RequestId {
+        connection: u64::MAX,
+        stream: 1,
+    };
+    edge.send_request(live_viewer, "/live/final/master.m3u8", read_clock());
     for now_ms in 0..23_000 {
         if now_ms >= 3000 && now_ms % 500 == 0 {
             let key = origin.publish_timed_part("final", "v0", 500_000, vec![0; 500_000].into());
@@ -84,7 +89,11 @@ async fn rewinds_from_two_shields_leave_live_parts_their_share_of_the_edges_link
             edge.handle_event(event, read_clock());
         }
         edge.advance_to(read_clock());
-        while let Some((_, response)) = edge.poll_response() {
+        while let Some((id, response)) = edge.poll_response() {
+            if id == live_viewer {
+                assert_eq!(response.status, Some(200));
+                continue;
+            }
             open_count -= 1;
             segment_bytes += response.body.len() * usize::from(response.status == Some(200));
         }

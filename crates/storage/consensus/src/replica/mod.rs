@@ -315,7 +315,9 @@ impl Replica {
                 self.handle_report(from, log);
             }
             _ if !is_latest => {}
-            Message::Proposal(payload) => self.append_proposal(payload),
+            Message::Proposals(payloads) => {
+                (payloads.into_iter()).for_each(|payload| self.append_proposal(payload))
+            }
             message if self.is_validated() && term == self.term => {
                 self.handle_term_message(from, message)
             }
@@ -326,16 +328,14 @@ impl Replica {
     /// Submits a non-empty `payload` to the leader. It may be lost, and may commit more than once.
     pub fn propose_entry(&mut self, payload: Bytes) {
         match &self.role {
-            Role::Follower(following) => {
-                self.send_message(following.leader, Message::Proposal(payload))
-            }
+            Role::Follower(following) => self.forward_proposal(following.leader, payload),
             _ => self.append_proposal(payload),
         }
     }
 
     /// Returns the message that submits `payload` to `leader`, for the driver to deliver later.
     pub fn create_proposal_message(&self, leader: ReplicaId, payload: Bytes) -> Envelope {
-        self.create_envelope(leader, Message::Proposal(payload))
+        self.create_envelope(leader, Message::Proposals(vec![payload]))
     }
 
     /// Returns the messages to send, each with its next hop.
@@ -361,7 +361,6 @@ impl Replica {
         }
         self.resume_election();
         self.advance_commit_index();
-        self.commit_entries_early();
     }
 
     /// Returns the next committed entry.

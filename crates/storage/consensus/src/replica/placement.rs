@@ -1,8 +1,8 @@
 //! Moves leadership to the replica with which uploads commit soonest.
 //!
 //! An upload is proposed once two replicas have its bytes. A follower sends the bytes and the proposal
-//! to the leader together, and commits the entry on its own fsync, which takes one round trip. The
-//! leader needs one round trip for the bytes and a second for the entry. So the best leader is the
+//! to the leader together, so the leader commits after one and a half round trips. For its own uploads,
+//! the leader needs one round trip for the bytes and a second for the entry. So the best leader is the
 //! nearest *other* replica of the one that receives the uploads. See `journal/three-sites.md`.
 
 use std::time::Duration;
@@ -71,7 +71,7 @@ impl Replica {
         }
     }
 
-    /// Returns the peer that would save a quarter of the uploads' latency, if this replica leads.
+    /// Returns the peer that would save a fifth of the uploads' latency, if this replica leads.
     fn find_better_leader(&self) -> Option<ReplicaId> {
         let own_latency = self.estimate_upload_latency(self.id)?;
         // The bytes and the entry each wait for the leader's disk.
@@ -91,11 +91,11 @@ impl Replica {
                 ))
             })
             .min_by_key(|&(latency, _)| latency)?;
-        let is_better = latency + MAX_LOCAL_ROUND_TRIP.max(own_latency / 4) < own_latency;
+        let is_better = latency + MAX_LOCAL_ROUND_TRIP.max(own_latency / 5) < own_latency;
         (is_better && self.has_committed_as_leader()).then_some(peer)
     }
 
-    /// Returns the mean time from an upload to its commit under `leader`. `None` without uploads, or
+    /// Returns the mean time from an upload to its commit by `leader`. `None` without uploads, or
     /// if a replica that has some cannot reach `leader`.
     fn estimate_upload_latency(&self, leader: ReplicaId) -> Option<Duration> {
         let (mut total_latency, mut total_weight) = (Duration::ZERO, 0.0);
@@ -112,7 +112,7 @@ impl Replica {
                 let round_trips = id.peers().map(|peer| self.find_round_trip(id, peer));
                 2 * round_trips.into_iter().flatten().min()?
             } else {
-                self.find_round_trip(id, leader)?
+                self.find_round_trip(id, leader)? * 3 / 2
             };
             total_latency += latency * weight;
             total_weight += f64::from(weight);

@@ -1,5 +1,4 @@
-//! Linearizable reads. They use no clock, and wait for a disk only for the entries that a distant
-//! follower may have committed before the leader knows.
+//! Linearizable reads. They use no clock, and wait for no disk.
 //!
 //! The leader and any one follower are a quorum. If both are in the leader's term at some time after
 //! a read began, no later leader existed when it began. So a read costs one round trip on any replica.
@@ -82,10 +81,8 @@ impl Replica {
     }
 
     pub(super) fn handle_read_request(&mut self, from: ReplicaId, process_id: u64, read_id: u64) {
-        if let Role::Leader(leadership) = &self.role
-            && self.has_committed_as_leader()
-        {
-            let commit_index = self.commit_index.max(leadership.early_commit_index);
+        if self.has_committed_as_leader() {
+            let commit_index = self.commit_index;
             self.send_message(
                 from,
                 Message::ReadResponse {

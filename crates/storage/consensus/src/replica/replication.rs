@@ -28,8 +28,6 @@ pub(super) struct Leadership {
     first_index: u64,
     /// See [`Append::synced_index`].
     synced_index: u64,
-    /// See [`Append::early_commit_index`].
-    pub early_commit_index: u64,
     followers: Box<[Progress; 3]>,
 }
 
@@ -52,8 +50,6 @@ pub(super) struct Following {
     pub leader: ReplicaId,
     pub leader_base: LogId,
     acceptance: Acceptance,
-    /// The latest [`Append::early_commit_index`] of which this replica has the entry.
-    early_commit_index: u64,
     is_response_due: bool,
 }
 
@@ -80,7 +76,6 @@ impl Replica {
         self.role = Role::Leader(Leadership {
             first_index: sent_index + 1,
             synced_index: 0,
-            early_commit_index: 0,
             followers: Box::new(ReplicaId::ALL.map(create_progress)),
         });
         self.last_contact_at = self.now;
@@ -160,8 +155,8 @@ impl Replica {
         progress.quorum_index = acceptance.quorum_index;
         self.advance_commit_index();
         if self.has_committed_as_leader() {
-            let read_index = self.commit_index.max(acceptance.read_index);
-            self.reads.record_answer(acceptance.read_id, read_index);
+            let commit_index = self.commit_index;
+            self.reads.record_answer(acceptance.read_id, commit_index);
         }
     }
 
@@ -181,9 +176,9 @@ impl Replica {
     /// The quorum always includes the leader. Otherwise an entry could commit on an acceptance from
     /// a disk that has since been lost, without being in a log that was reported to its replica.
     ///
-    /// The first round stores an entry on two disks. The second stores that fact on two disks.
+    /// The first round stores an entry on two disks. The second stores that fact on two disks. A follower
+    /// never commits on its own disk alone, whose loss would rename the entry's files.
     pub(super) fn advance_commit_index(&mut self) {
-        let allows_early_commit = self.has_committed_as_leader() && self.has_distant_peer();
         let Role::Leader(leadership) = &mut self.role else {
             return;
         };
@@ -201,9 +196,6 @@ impl Replica {
         if durable.index >= leadership.first_index && durable.index > leadership.synced_index {
             leadership.synced_index = durable.index;
             leadership.schedule_heartbeats();
-        }
-        if allows_early_commit {
-            leadership.early_commit_index = leadership.synced_index;
         }
     }
 
@@ -240,7 +232,6 @@ impl Replica {
             entries,
             commit_index: self.commit_index,
             synced_index: leadership.synced_index,
-            early_commit_index: leadership.early_commit_index,
             read_id: self.reads.requested_id,
         })
     }
@@ -248,17 +239,27 @@ impl Replica {
 
 /// The follower's side.
 impl Replica {
+    /// The proposals between two calls of [`Self::take_messages`] share messages.
+    pub(super) fn forward_proposal(&mut self, leader: ReplicaId, payload: Bytes) {
+        if self.find_detour(leader).is_none()
+            && let Some((_, envelope)) = self.outbox.last_mut()
+            && (envelope.to, envelope.term) == (leader, self.term)
+            && let Message::Proposals(payloads) = &mut envelope.message
+            && payloads.iter().map(Bytes::len).sum::<usize>() < MAX_APPEND_BYTES as usize
+        {
+            return payloads.push(payload);
+        }
+        self.send_message(leader, Message::Proposals(vec![payload]));
+    }
+
     pub(super) fn handle_append(&mut self, leader: ReplicaId, append: Append) {
         self.last_contact_at = self.now;
         self.truncate_foreign_branches(leader);
-        let (mut acceptance, mut early_commit_index) = match &self.role {
-            Role::Follower(following) => (following.acceptance, following.early_commit_index),
-            _ => Default::default(),
+        let mut acceptance = match &self.role {
+            Role::Follower(following) => following.acceptance,
+            _ => Acceptance::default(),
         };
-        if append.read_id > acceptance.read_id {
-            (acceptance.read_id, acceptance.read_index) =
-                (append.read_id, append.early_commit_index);
-        }
+        acceptance.read_id = acceptance.read_id.max(append.read_id);
         let is_inconclusive = self.check_committed_prefix(&append, acceptance.received_index);
         if self.is_fenced {
             acceptance.received_index = 0;
@@ -274,9 +275,6 @@ impl Replica {
             if self.is_entry_of_current_term(quorum_index) {
                 self.log.raise_quorum_index(quorum_index);
             }
-            if append.early_commit_index <= acceptance.received_index {
-                early_commit_index = early_commit_index.max(append.early_commit_index);
-            }
             let commit_index = append.commit_index.min(acceptance.received_index);
             self.commit_index =
                 (self.commit_index).max(self.exclude_unproven_tail(leader, commit_index));
@@ -287,21 +285,8 @@ impl Replica {
             leader,
             leader_base: append.base,
             acceptance,
-            early_commit_index,
             is_response_due: true,
         });
-        self.commit_entries_early();
-    }
-
-    /// The leader and this follower are a quorum, so it need not wait a round trip for the commit index.
-    /// Until its acceptance has reached the leader, its disk may be the only proof of that.
-    pub(super) fn commit_entries_early(&mut self) {
-        if let Role::Follower(following) = &self.role {
-            let index = (following.early_commit_index).min(self.persistence.durable().quorum_index);
-            if self.is_entry_of_current_term(index) && !self.is_fenced {
-                self.commit_index = self.commit_index.max(index);
-            }
-        }
     }
 
     pub(super) fn send_acceptance(&mut self) {

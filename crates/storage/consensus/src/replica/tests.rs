@@ -87,7 +87,6 @@ fn create_first_append(term: u64) -> Message {
             branch: None,
         }],
         synced_index: 0,
-        early_commit_index: 0,
         commit_index: 0,
         read_id: 0,
     })
@@ -122,7 +121,6 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
     }
     for (index, expected_commit_index) in [(1, 0), (2, 2)] {
         let acceptance = Acceptance {
-            read_index: 0,
             received_index: index,
             durable_index: index,
             quorum_index: index,
@@ -183,7 +181,6 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     let base = LogId { term: 1, index: 9 };
     let heartbeat = Append {
         synced_index: 0,
-        early_commit_index: 0,
         attempt: 0,
         base,
         last_index: 9,
@@ -253,7 +250,6 @@ fn leader_appends_no_payload_before_its_branch_is_committed() {
         replica.propose_entry("entry".into());
         assert_eq!(replica.log.last().index, expected_last_index);
         let acceptance = Acceptance {
-            read_index: 0,
             received_index: 1,
             durable_index: 1,
             quorum_index: 1,

@@ -219,6 +219,7 @@ impl Process {
 
     pub fn build_snapshot(&self) -> Snapshot {
         Snapshot {
+            pages: Vec::new(),
             last: self.replica.get_status().applied,
             state: self.state.to_le_bytes().to_vec().into(),
             branches: self.branches.clone(),

@@ -29,7 +29,7 @@ fn run_uploads(cluster: &mut Cluster, receivers: &[ReplicaId], duration_ms: u64)
 }
 
 #[test]
-fn nearest_peer_of_the_receiver_leads_and_commits_in_one_round_trip() {
+fn nearest_peer_of_the_receiver_leads_and_commits_in_two_round_trips() {
     for seed in 0..4 {
         let mut cluster = start_sites(seed);
         for (receiver, expected_leader) in [(First, Second), (Second, First), (First, Second)] {
@@ -37,7 +37,7 @@ fn nearest_peer_of_the_receiver_leads_and_commits_in_one_round_trip() {
             assert_eq!(cluster.find_leader(), Some(expected_leader));
             assert_eq!(run_uploads(&mut cluster, &[receiver], 20_000), 0);
             let duration_ms = cluster.measure_requests(&[receiver]).unwrap();
-            assert!(duration_ms < 100, "{duration_ms} ms");
+            assert!(duration_ms < 180, "{duration_ms} ms");
         }
     }
 }
@@ -83,20 +83,18 @@ fn requests_resume_soon_after_the_loss_of_any_site() {
     }
 }
 
-/// The follower commits half a round trip before the leader knows, and the other follower answers
-/// the read without having synced the entry.
+/// The follower's disk would otherwise be the only one that shows the quorum.
 #[test]
-fn read_includes_the_entries_that_a_follower_has_committed_first() {
-    for reader in [Second, Third] {
-        let mut cluster = start_sites(1);
-        run_uploads(&mut cluster, &[First], 10_000);
-        cluster.machines[Third.index()].sync_ms = 600..=600;
-        cluster.submit_requests(First);
-        cluster.run_for(30).unwrap();
-        cluster.network.cut_replica(First, true, false);
-        cluster.run_for(70).unwrap();
-        assert!(cluster.get_status(0).applied > cluster.get_status(1).applied);
-        cluster.measure_requests(&[reader]).unwrap();
+fn follower_commits_nothing_that_the_leader_has_not_committed() {
+    let mut cluster = start_sites(1);
+    run_uploads(&mut cluster, &[First], 10_000);
+    cluster.machines[Third.index()].sync_ms = 600..=600;
+    cluster.submit_requests(First);
+    cluster.run_for(30).unwrap();
+    cluster.network.cut_replica(First, true, false);
+    for _ in 0..30 {
+        cluster.run_for(10).unwrap();
+        assert!(cluster.get_status(0).applied <= cluster.get_status(1).applied);
     }
 }
 

@@ -183,8 +183,7 @@ impl<'a> StreamEditor<'a> {
         let previous = self.state.publication.take();
         self.insert_discontinuity(None, None, true, false)?;
         self.take_lease(id);
-        let end_date_us = self.state.get_end_date(self.stream());
-        let date_us = start.date_us.max(end_date_us.unwrap_or(0));
+        let date_us = self.raise_period_date(start.date_us);
         let min_arrival_us =
             (previous.as_ref()).map_or(0, |old| old.get_min_arrival_us(self.stream(), id, source));
         let mut cursors = (previous.as_ref().filter(|_| start.is_same_timeline))

@@ -11,6 +11,9 @@ use super::{
 };
 use crate::{MAX_STREAMS, Outcome, Rejection, Sequencer, events::MAX_EVENTS};
 
+/// A packager may upload a fragment of the event track this long after the media that it covers.
+const MAX_EVENT_DELAY_US: i64 = 500_000;
+
 /// The events of one fragment of an event track. It may be repeated, delayed and reordered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EventUpload {
@@ -19,8 +22,9 @@ pub struct EventUpload {
     /// Without a name, the events belong to the run that `gateway` was receiving when they arrived.
     pub run: Option<String>,
     pub events: Vec<SourceEvent>,
-    /// For how long the sender has held the upload.
-    pub age_us: i64,
+    /// When the gateway received the upload, on the cluster clock. An age would be outdated by any delay
+    /// of the request.
+    pub arrived_at_us: Option<i64>,
 }
 
 /// The events that wait for the next append of their run, which may be its first. Oldest first.
@@ -62,7 +66,7 @@ impl Sequencer {
         events.extend(upload.events.iter().map(|event| UnassignedEvent {
             gateway: upload.gateway.clone(),
             run: upload.run.clone(),
-            arrived_at_us: received_at_us.saturating_sub(upload.age_us),
+            arrived_at_us: (upload.arrived_at_us.unwrap_or(i64::MAX)).min(received_at_us),
             event: event.clone(),
         }));
         events.drain(..events.len().saturating_sub(MAX_EVENTS));
@@ -77,7 +81,7 @@ impl StreamSources {
         let parts = request.tracks.iter().flat_map(|append| &append.parts);
         let (Some(source), Some(part)) = (
             self.sources.get_mut(&request.source),
-            parts.max_by_key(|part| part.arrived_at_us),
+            parts.clone().max_by_key(|part| part.arrived_at_us),
         ) else {
             return;
         };
@@ -93,7 +97,11 @@ impl StreamSources {
                 }
             };
             // Earlier media may be of the timeline before a jump, or of the previous run.
-            let is_assigned = is_own && waiting.arrived_at_us <= part.arrived_at_us;
+            let delay_us = waiting.arrived_at_us.saturating_sub(part.arrived_at_us);
+            let is_covered = (parts.clone())
+                .any(|part| (part.start_us..part.end_us).contains(&waiting.event.announced_us));
+            let is_assigned =
+                is_own && (delay_us <= 0 || (is_covered && delay_us <= MAX_EVENT_DELAY_US));
             if is_assigned {
                 source.insert_events(&[SourceEvent {
                     announced_us: waiting.event.announced_us.min(part.start_us),

@@ -12,6 +12,7 @@ mod continuation;
 mod event_tracks;
 mod events;
 mod keys;
+mod packing;
 mod plan;
 mod planner;
 mod protocol;

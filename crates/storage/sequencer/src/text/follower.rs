@@ -11,11 +11,9 @@ use super::{
 };
 use crate::editor::StreamEditor;
 
-/// Bounds the work of one command. The next command or tick continues.
+/// Bounds the work of one command for a track that is added to a long stream, and so gets the whole
+/// window. The next command or tick continues.
 const MAX_PARTS_PER_COMMAND: usize = 2048;
-/// A track that is added to a running stream gets this many earlier segments, which is more than a
-/// new viewer's playlist has.
-const MAX_EARLIER_SEGMENTS: u64 = 300;
 /// Keeps sums of a direct writer's decode times in range.
 const MAX_DECODE_TIME_US: u64 = 1 << 60;
 
@@ -28,6 +26,8 @@ pub(super) struct Follower<'a, 'b> {
     pub track: TrackId,
     pub schedule: &'b mut Schedule,
     pub feeds: Vec<ActiveFeed<'b>>,
+    /// The stream ends with this command, so no later one can continue.
+    pub is_last_command: bool,
 }
 
 /// What a text track does next.
@@ -41,7 +41,11 @@ impl Follower<'_, '_> {
     /// Publishes the segments before `end_msn`. Without `time`, nothing waits.
     /// Returns whether the track has reached that segment, or the end of the video.
     pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) -> bool {
-        for _ in 0..MAX_PARTS_PER_COMMAND {
+        let max_part_count = match self.is_last_command {
+            true => usize::MAX,
+            false => MAX_PARTS_PER_COMMAND,
+        };
+        for _ in 0..max_part_count {
             match self.find_next_step(end_msn) {
                 None => return true,
                 Some(Step::Close) => {
@@ -61,7 +65,8 @@ impl Follower<'_, '_> {
 
     fn find_next_step(&self, end_msn: u64) -> Option<Step> {
         let (stream, track) = (self.editor.stream(), self.editor.get_track(self.track));
-        let msn = (track.next_position().map(|next| next.msn)).or_else(|| self.find_first_msn())?;
+        let msn =
+            (track.next_position().map(|next| next.msn)).or_else(|| find_oldest_msn(stream))?;
         let open = track.get_open_segment();
         let reference = match find_reference(stream, msn).filter(|_| msn < end_msn) {
             Some(reference) => reference,
@@ -83,9 +88,14 @@ impl Follower<'_, '_> {
             return reference.closed.then_some(Step::Close);
         }
         // The parts of the renditions end at slightly different times.
-        if !reference.closed && 2 * remaining_us < target_us {
+        let fills_part =
+            |segment: &Segment, duration_us: i64| segment.closed || 2 * duration_us >= target_us;
+        if !fills_part(reference, remaining_us) {
             return None;
         }
+        let has_next_segment = reference.closed
+            && find_reference(stream, msn + 1)
+                .is_some_and(|next| fills_part(next, next.duration_us.into()));
         let part_count = (remaining_us + target_us - 1) / target_us;
         let segment = get_segment_times(header);
         let start_us = segment.decode_time_us + published_us;
@@ -93,6 +103,8 @@ impl Follower<'_, '_> {
             segment,
             range_us: start_us..start_us + remaining_us / part_count,
             segment_duration_us: get_segment_duration_us(stream),
+            is_newest: part_count == 1 && !has_next_segment,
+            video_end_us: find_newest_reference(stream).map_or(0, Segment::end_date_us),
         };
         let header = open.is_none().then_some(header);
         Some(Step::Append(
@@ -100,11 +112,6 @@ impl Follower<'_, '_> {
             header,
             reference.closed && part_count == 1,
         ))
-    }
-
-    fn find_first_msn(&self) -> Option<u64> {
-        let earliest_msn = (self.editor.get_next_common_msn()).saturating_sub(MAX_EARLIER_SEGMENTS);
-        Some(find_oldest_msn(self.editor.stream())?.max(earliest_msn))
     }
 
     fn append_part(&mut self, slot: &Slot, header: Option<SegmentHeader>, is_last: bool) {
@@ -175,6 +182,12 @@ pub(super) fn find_reference(stream: &Stream, msn: u64) -> Option<&Segment> {
     }
     let ((has_media, is_video, ..), segment) = best?;
     ((has_media && is_video) || !awaits_video || has_later_segment).then_some(segment)
+}
+
+fn find_newest_reference(stream: &Stream) -> Option<&Segment> {
+    let tracks = (stream.definition.media_track_ids()).map(|id| &stream.tracks[usize::from(id)]);
+    let msns = tracks.filter_map(|track| Some(track.segments().back()?.header.msn));
+    (msns.filter_map(|msn| find_reference(stream, msn))).max_by_key(|segment| segment.header.msn)
 }
 
 /// Returns the header of the text segment that follows `reference`. It always has a decode time.

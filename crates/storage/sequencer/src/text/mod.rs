@@ -128,7 +128,7 @@ impl Sequencer {
         let key = (timeline, upload.track.name.clone());
         self.check_text_capacity(upload, &key)?;
         let mut arrival = Arrival {
-            at_us: received_at_us.saturating_sub(upload.age_us),
+            at_us: (upload.arrived_at_us.unwrap_or(i64::MAX)).min(received_at_us),
             clock_ms: self.clock_ms,
             segment_duration_us: 2_000_000,
             segment_start_us: None,
@@ -159,6 +159,12 @@ impl Sequencer {
             Command::Source(command) => match &**command {
                 SourceCommand::Append { request, .. } => Some(request.stream.as_str()),
                 SourceCommand::Plan(plan) => Some(plan.stream.as_str()),
+                SourceCommand::AdvanceClock { .. } => {
+                    for name in Vec::from_iter(self.text.0.keys().cloned()) {
+                        self.publish_text(&name, true, records);
+                    }
+                    None
+                }
                 _ => None,
             },
             Command::Tick { .. } => {
@@ -207,6 +213,7 @@ impl Sequencer {
                         track,
                         schedule,
                         feeds: select_feeds(&mut text, &definition, track, &timelines),
+                        is_last_command: !may_wait,
                     };
                     follower.publish_parts(end_msn, time)
                 };

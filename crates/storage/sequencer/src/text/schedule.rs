@@ -2,6 +2,10 @@
 //!
 //! A published part never changes. So the track waits briefly for a sender that has kept up so far,
 //! and a cue that arrives after its time is displayed from the first time that is still free.
+//!
+//! The newest part also waits for the video's next one. When an encoder pauses, the text so advances
+//! once more, and a player's blocking reload of it times out later than those of the video and the audio.
+//! hls.js stops for good if all three time out together. See `journal/subtitles.md`.
 
 use std::ops::Range;
 
@@ -14,6 +18,9 @@ use super::feed::{ActiveFeed, PendingCue, SegmentTimes, count_cue_bytes};
 pub(super) const MAX_DELAY_US: i64 = 30_000_000;
 /// How long a part waits for its text. Shaka stalls if the text trails the video by a segment.
 const WAIT_TIMEOUT_US: i64 = 300_000;
+/// How long the newest part waits for the video's next one. It exceeds the time of a plain reload, and with
+/// the age of the log's time it stays below hls.js's timeout of 0.8 target durations.
+const HOLD_TIMEOUT_US: i64 = 500_000;
 /// Without appends, the leader renews the log's time at this interval.
 const MAX_LOG_TIME_AGE_US: i64 = 400_000;
 /// A sender's segments end within this distance of the video's.
@@ -40,6 +47,8 @@ pub(super) struct Schedule {
     expects_coverage: bool,
     /// The decode time of the part that waits, and since when on the cluster clock.
     waiting: Option<(i64, i64)>,
+    /// The latest [`Slot::video_end_us`], and since when it has had that value on the cluster clock.
+    held: Option<(i64, i64)>,
 }
 
 /// The cluster time in the log.
@@ -55,6 +64,10 @@ pub(super) struct Slot {
     pub segment: SegmentTimes,
     pub range_us: Range<i64>,
     pub segment_duration_us: i64,
+    /// The video has no media yet for a later part.
+    pub is_newest: bool,
+    /// The date at which the newest segment that the text can follow ends.
+    pub video_end_us: i64,
 }
 
 impl Schedule {
@@ -71,8 +84,24 @@ impl Schedule {
         self.published_us = None;
     }
 
-    /// Whether `slot` waits for further cues at `time`.
+    /// Whether `slot` is still unpublished at `time`. Both timeouts run concurrently.
     pub fn should_wait(&mut self, slot: &Slot, feeds: &[ActiveFeed], time: LogTime) -> bool {
+        let awaits_video = self.awaits_video(slot, time);
+        self.awaits_cues(slot, feeds, time) || awaits_video
+    }
+
+    fn awaits_video(&mut self, slot: &Slot, time: LogTime) -> bool {
+        (self.held).take_if(|(end_us, _)| *end_us != slot.video_end_us);
+        let (_, since_us) = *self.held.get_or_insert((slot.video_end_us, time.now_us));
+        let timeout_us = match time.is_exact {
+            true => HOLD_TIMEOUT_US.min(slot.segment_duration_us / 4),
+            // The next renewal of the log's time can follow at once, so only the second ends the wait.
+            false => HOLD_TIMEOUT_US,
+        };
+        slot.is_newest && time.now_us - since_us < timeout_us
+    }
+
+    fn awaits_cues(&mut self, slot: &Slot, feeds: &[ActiveFeed], time: LogTime) -> bool {
         let coverage = (feeds.iter())
             .filter_map(|active| {
                 let coverage = active.feed.coverage?;

@@ -73,7 +73,7 @@ fn excerpt_continues_neither_across_expired_segments_nor_with_other_media() {
     assert_eq!(first.check_continuation(&later), Err(JoinError::OtherMedia));
 }
 
-/// A text track is added with only the latest 300 segments.
+/// An excerpt that was copied before a text track was added lacks that track.
 #[test]
 fn track_that_begins_late_gets_gaps_and_shortens_no_excerpt() {
     let mut fixture = Fixture::with_tracks(&["video"], 7200);
@@ -89,7 +89,7 @@ fn track_that_begins_late_gets_gaps_and_shortens_no_excerpt() {
     };
     fixture.apply_command(command).unwrap();
     fixture.publish_segments(&[0], 400..410);
-    assert!(fixture.stream().tracks[1].first_msn() > Some(64));
+    assert_eq!(fixture.stream().tracks[1].first_msn(), Some(0));
     for mut joined in [earlier, fixture.stream().copy_excerpt(None, 64)] {
         while joined.msns.end < 409 {
             let later = fixture.stream().copy_excerpt(Some(joined.msns.end - 1), 64);

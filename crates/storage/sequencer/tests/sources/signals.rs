@@ -1,11 +1,11 @@
 //! The keys and the events that sources bring to the timeline.
 
-use livetier_sequencer::sources::{SourceEvent, TrackAppend};
+use livetier_sequencer::sources::{EventUpload, SourceCommand, SourceEvent, TrackAppend};
 use livetier_timeline::{EventContent, MediaKey, Scte35Message, SpliceSignal};
 
 use crate::{
     encoder::{SECOND, Upload, create_encoder},
-    fixture::Fixture,
+    fixture::{Fixture, ORIGIN_US, STREAM},
 };
 
 /// Each run changes its key every 4 s, and puts `pssh` only in a period's first part.
@@ -92,4 +92,48 @@ fn event_is_published_once_whichever_encoders_and_tracks_announce_it() {
     });
     let expected = [(&b"a"[..], 20), (b"a", 40), (b"a", 60), (b"b", 80)];
     assert_eq!(Vec::from_iter(events), expected);
+}
+
+#[test]
+fn spooled_event_belongs_to_the_run_during_which_it_arrived() {
+    // The last of these arrivals follows the last media of the first run.
+    for (run, arrival_ms) in [
+        (Some("a"), 5000),
+        (None, 5000),
+        (Some("a"), 8200),
+        (None, 8200),
+    ] {
+        let mut fixture = Fixture::new(&[
+            create_encoder("a", "first", 0..8000),
+            create_encoder("b", "first", 11_000..19_000),
+        ]);
+        fixture.outages.push(("first", 4 * SECOND..22 * SECOND));
+        fixture.run_until(21 * SECOND);
+        let first_header = fixture.get_track("v0").segments()[0].header;
+        let time_us = first_header.decode_time_us.unwrap() as i64 + 7 * SECOND;
+        let upload = EventUpload {
+            stream: STREAM.into(),
+            gateway: "first".into(),
+            run: run.map(String::from),
+            events: vec![SourceEvent {
+                announced_us: time_us + 900_000,
+                time_us,
+                content: EventContent::default(),
+            }],
+            arrived_at_us: Some(ORIGIN_US + arrival_ms * 1000),
+        };
+        let command = SourceCommand::AddEvents {
+            upload,
+            received_at_us: ORIGIN_US + fixture.time_us,
+        };
+        fixture.apply_source_command(command).unwrap();
+        fixture.run_until(30 * SECOND);
+        let events = fixture.get_stream().events.iter();
+        let offsets_us = events.map(|listed| listed.event.date_us - first_header.date_us);
+        assert_eq!(
+            Vec::from_iter(offsets_us),
+            [7 * SECOND],
+            "{run:?} at {arrival_ms} ms"
+        );
+    }
 }

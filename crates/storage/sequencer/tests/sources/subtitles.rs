@@ -82,7 +82,7 @@ fn run_with_text(mut fixture: Fixture, mut uploads: Vec<TimedUpload>, duration_s
             assert!(next_parts.starts_with(&parts), "a part has changed");
             parts = next_parts;
             video_ends_us.push(fixture.get_track("v0").end_us());
-            let earlier_end_us = video_ends_us.iter().rev().nth(12).copied();
+            let earlier_end_us = video_ends_us.iter().rev().nth(16).copied();
             assert!(fixture.get_track("text").end_us() + 200_000 >= earlier_end_us.unwrap_or(0));
         }
     }
@@ -210,7 +210,7 @@ fn late_cues_are_displayed_whole_and_in_order_until_a_pause_ends_the_delay() {
     );
     assert_eq!(
         describe_cues(&fixture),
-        "first@0-1 late@60-70 next@70-80 later@80-90 punctual@100-110"
+        "first@0-1 late@56-66 next@66-76 later@76-86 punctual@100-110"
     );
 }
 
@@ -246,7 +246,7 @@ fn prepared_file_is_never_moved() {
         uploads,
         11,
     );
-    assert_eq!(describe_cues(&fixture), "first@0-1 begun@68-80 due@90-95");
+    assert_eq!(describe_cues(&fixture), "first@0-1 begun@64-80 due@90-95");
 }
 
 #[test]
@@ -448,6 +448,7 @@ fn renewal_of_the_log_time_does_not_end_the_wait_beside_a_direct_writer() {
         },
     )
     .unwrap();
+    fixture.apply(advance_clock(ORIGIN_US + 850_000)).unwrap();
     assert_eq!(describe_cues(&fixture), "punctual@0-15");
 }
 
@@ -468,5 +469,48 @@ fn track_that_a_later_run_adds_has_no_cues_beside_the_earlier_run() {
         }
         fixture.run_until(duration_ms * 1000 + 9 * SECOND);
         assert_eq!(describe_cues(&fixture), " | B0@0-15 B1@20-35 B2@40-55");
+    }
+}
+
+#[test]
+fn track_that_is_added_to_a_long_stream_has_every_segment_of_the_video() {
+    for should_end_at_once in [false, true] {
+        let encoder = create_encoder("A", "g1", 0..1_800_000);
+        let mut fixture =
+            Fixture::new(&[encoder.edit_tracks("", |track| track.fragment_us = 400_000)]);
+        fixture.run_until(1_800_000_000);
+        send_text(&mut fixture, create_upload("A", &[], TextExtent::Unknown)).unwrap();
+        if should_end_at_once {
+            let stream = STREAM.into();
+            fixture.apply(Command::EndStream { stream }).unwrap();
+        } else {
+            fixture.run_until(1_802_000_000);
+        }
+        let [text, video] = ["text", "v0"].map(|name| fixture.get_track(name));
+        assert_eq!(video.segments().len(), 900);
+        assert_eq!((text.first_msn(), text.end_us()), (Some(0), video.end_us()));
+    }
+}
+
+/// Otherwise a player's blocking reloads of the text, the video and the audio time out together.
+#[test]
+fn text_advances_once_more_when_the_encoder_pauses() {
+    for duration_ms in [4000, 4400, 5600] {
+        let encoder = create_encoder("A", "g1", 0..duration_ms);
+        let mut fixture =
+            Fixture::new(&[encoder.edit_tracks("", |track| track.fragment_us = 400_000)]);
+        send_text(&mut fixture, create_upload("A", &[], TextExtent::Unknown)).unwrap();
+        fixture.run_until(3 * SECOND);
+        while fixture.get_track("v0").end_us() < duration_ms as u64 * 1000 {
+            fixture.run_until(fixture.time_us + 10_000);
+        }
+        let paused_at_us = fixture.time_us;
+        let get_lag_us = |fixture: &Fixture| {
+            fixture.get_track("v0").end_us() - fixture.get_track("text").end_us()
+        };
+        fixture.run_until(paused_at_us + 490_000);
+        assert_eq!(get_lag_us(&fixture), 400_000);
+        fixture.run_until(paused_at_us + 760_000);
+        assert_eq!(get_lag_us(&fixture), 0);
     }
 }

@@ -514,3 +514,33 @@ fn late_requests_of_the_previous_run_do_not_delay_its_restart() {
         "{description}"
     );
 }
+
+#[test]
+fn takeover_leaves_no_hole_in_the_video_alone() {
+    let mut hole_count = 0;
+    for standby_start_ms in (0..2000).step_by(100) {
+        let fixture = run_encoders(
+            &[
+                create_encoder("A", "g1", 0..9000)
+                    .edit_tracks("v", |track| track.holes.push(8_800_000..9 * SECOND))
+                    .edit_tracks("a", |track| track.fragment_us = 100_000),
+                create_encoder("B", "g2", 1000 + standby_start_ms..20_000),
+            ],
+            20,
+        );
+        let split_periods = |name| {
+            let segments = fixture.get_track(name).segments().iter();
+            (segments.filter(|segment| !segment.is_gap()))
+                .partition::<Vec<_>, _>(|segment| segment.header.discontinuity_sequence == 0)
+        };
+        let ((old_video, new_video), (old_audio, _)) = (split_periods("v0"), split_periods("a0"));
+        let [video_hole_us, audio_hole_us] = [old_video, old_audio]
+            .map(|segments| new_video[0].header.date_us - segments.last().unwrap().end_date_us());
+        hole_count += usize::from(video_hole_us > 0);
+        assert!(
+            video_hole_us == 0 || audio_hole_us >= 250_000,
+            "standby from {standby_start_ms} ms: holes of {video_hole_us} and {audio_hole_us} us"
+        );
+    }
+    assert_eq!(hole_count, 20);
+}

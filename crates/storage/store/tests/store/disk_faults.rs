@@ -88,7 +88,7 @@ fn unreadable_part_does_not_stop_the_compaction_of_other_files() {
     let store = create_store(directory.path(), 8);
     FAILING_OFFSET.set(Some(20));
     for _ in 0..6 {
-        let _ = store.collect_garbage(|| [0, 5].map(compute_checksum).into());
+        let _ = store.collect_garbage(|| [0, 5].map(compute_checksum));
     }
     FAILING_OFFSET.set(None);
     assert!(!get_data_path(directory.path(), 1).exists());

@@ -24,10 +24,8 @@ pub struct CachedParts<'a> {
 
 impl<'a> CachedParts<'a> {
     pub fn new(context: &Context<'a>, node: &str) -> Self {
-        let transfers = context.evidence.transfers.iter();
-        let mut transfers: Vec<_> = transfers
-            .filter(|transfer| transfer.byte_count > 0 && transfer.client == node)
-            .collect();
+        let mut transfers = context.list_transfers_from(node).to_vec();
+        transfers.retain(|transfer| transfer.byte_count > 0);
         transfers.sort_by_key(|transfer| transfer.end_us);
         let transit_us =
             context.get_origin_delay_us(node) + DELAY_ALLOWANCE_US + context.clock_error_us;

@@ -52,6 +52,7 @@ pub(crate) struct Context<'a> {
     /// The nodes by name and by address.
     nodes: HashMap<&'a str, &'a Node>,
     parts: HashMap<PartId, PublishedPart<'a>>,
+    transfers_by_client: HashMap<&'a str, Vec<&'a Transfer>>,
 }
 
 /// An acknowledged part.
@@ -127,8 +128,17 @@ impl<'a> Context<'a> {
                 }
             }
         }
+        let mut transfers_by_client = HashMap::<_, Vec<_>>::new();
+        for transfer in &evidence.transfers {
+            let client = transfer.client.as_str();
+            transfers_by_client
+                .entry(client)
+                .or_default()
+                .push(transfer);
+        }
         Self {
             evidence,
+            transfers_by_client,
             availability: Availability::new(
                 run,
                 publication.compute_ladder_mbit_per_s(),
@@ -171,6 +181,11 @@ impl<'a> Context<'a> {
         transfers.filter(move |transfer| self.has_role(&transfer.server, role))
     }
 
+    /// Returns the tapped fetches that the node called `client` sent.
+    fn list_transfers_from(&self, client: &str) -> &[&'a Transfer] {
+        (self.transfers_by_client.get(client)).map_or(&[], Vec::as_slice)
+    }
+
     /// Whether time limits apply. Before the run, history is written as fast as the tiers can take it.
     fn is_timed(&self, transfer: &Transfer) -> bool {
         transfer.end_us >= self.span.start_us
@@ -178,12 +193,14 @@ impl<'a> Context<'a> {
 
     /// Iterates over the requests that a shield refused although their parts existed.
     pub fn list_shed_transfers(&self) -> impl Iterator<Item = &'a Transfer> {
-        self.evidence.transfers.iter().filter(|transfer| {
-            let exists = |part: &PublishedPart| part.ack_us < transfer.end_us;
-            transfer.is_refused()
-                && self.has_role(&transfer.server, Role::Shield)
-                && self.find_part(&transfer.part).is_some_and(exists)
-        })
+        (self.evidence.transfers.iter()).filter(|transfer| self.is_shed(transfer))
+    }
+
+    fn is_shed(&self, transfer: &Transfer) -> bool {
+        let exists = |part: &PublishedPart| part.ack_us < transfer.end_us;
+        transfer.is_refused()
+            && self.has_role(&transfer.server, Role::Shield)
+            && self.find_part(&transfer.part).is_some_and(exists)
     }
 
     /// Unites `intervals`, each widened by the clock error and extended by `after_us`.

@@ -72,11 +72,14 @@ pub fn check_shedding(context: &Context, findings: &mut Findings) {
 /// Returns when the Retry-After of a shield in a scheduled overload applied to `edge`: for rewinds,
 /// and for other requests, which a shed rewind does not excuse. Returns `None` if no tap saw `edge`.
 pub fn find_shedding_times(context: &Context, edge: &str) -> Option<[IntervalSet; 2]> {
-    let is_own = |transfer: &&Transfer| transfer.client == edge;
-    context.evidence.transfers.iter().find(is_own)?;
+    let transfers = context.list_transfers_from(edge);
+    transfers.first()?;
     let mut overloads = HashMap::new();
     let (mut rewinds, mut others) = (Vec::new(), Vec::new());
-    for transfer in context.list_shed_transfers().filter(is_own) {
+    for transfer in transfers
+        .iter()
+        .filter(|transfer| context.is_shed(transfer))
+    {
         let overload = overloads.entry(&transfer.server).or_insert_with(|| {
             context.widen_intervals(context.find_overload_times(&transfer.server).iter(), 0)
         });

@@ -16,7 +16,7 @@ use super::{PoolId, PoolOptions};
 use crate::HttpVersion;
 use crate::site::Site;
 
-/// A connection in any state. Writes before the TCP handshake completes simply block.
+/// A connection in any state. Cleartext writes before the TCP handshake completes simply block.
 pub struct Connection {
     pub socket: TcpStream,
     pub pool: PoolId,
@@ -60,7 +60,6 @@ impl Connection {
         pool: PoolId,
         options: &PoolOptions,
         source: Option<IpAddr>,
-        tls: &TlsConfigs,
     ) -> io::Result<Self> {
         let address = site
             .address
@@ -80,13 +79,10 @@ impl Connection {
             }
             _ => {}
         }
-        let mut unsent = Vec::new();
-        let (tls, client) = if site.is_tls {
-            let mut session = tls.create_session(&site.host, options.version)?;
-            session.process_records(&mut [], &[], &mut unsent, |_| Ok(()))?;
-            (Some(session), Client::Handshaking)
+        let client = if site.is_tls {
+            Client::Handshaking
         } else {
-            (None, Client::new(options.version, options.window_bytes))
+            Client::new(options.version, options.window_bytes)
         };
         Ok(Self {
             socket: TcpStream::from_std(socket.into()),
@@ -97,11 +93,30 @@ impl Connection {
             is_throttled: false,
             last_read_us: 0,
             is_read_closed: false,
-            tls,
+            tls: None,
             window_bytes: options.window_bytes,
             unread: Vec::new(),
-            unsent,
+            unsent: Vec::new(),
         })
+    }
+
+    /// Whether TLS is waiting for the TCP handshake. A refused connection thus costs no key generation.
+    pub fn is_tls_pending(&self) -> bool {
+        self.tls.is_none() && matches!(self.client, Client::Handshaking)
+    }
+
+    /// Queues the ClientHello.
+    pub fn start_tls(
+        &mut self,
+        site: &Site,
+        version: HttpVersion,
+        configs: &TlsConfigs,
+    ) -> io::Result<()> {
+        let session = self
+            .tls
+            .insert(configs.create_session(&site.host, version)?);
+        session.process_records(&mut [], &[], &mut self.unsent, |_| Ok(()))?;
+        Ok(())
     }
 
     /// Reads at most `limit` bytes through `buffer`, and passes the responses in them to `handler`.

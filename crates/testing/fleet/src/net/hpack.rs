@@ -18,6 +18,7 @@ const MAX_TABLE_ENTRIES: usize = TABLE_BYTES / 32;
 const FIRST_DYNAMIC_INDEX: usize = 62;
 const INDEXED: u8 = 0x80;
 const INCREMENTAL: u8 = 0x40;
+const ENCODINGS: &str = "gzip, br";
 
 /// Encodes requests as a browser does: constant headers are indexed, and strings Huffman-coded.
 #[derive(Default)]
@@ -29,8 +30,10 @@ pub struct Encoder {
 enum TableState {
     #[default]
     Empty,
-    /// Holds `:authority` and `user-agent`.
-    Filled,
+    /// Holds `:authority`, `user-agent`, and perhaps `accept-encoding` after them.
+    Filled {
+        has_encoding: bool,
+    },
     /// The server shrank the table, and the next block must set its size to 0.
     Disabling,
     Disabled,
@@ -64,19 +67,31 @@ impl Encoder {
             INDEXED | (SCHEME_HTTP + u8::from(site.is_tls)),
         ]);
         encode_literal(PATH, 0, request.target, output);
-        if self.table == TableState::Filled {
-            let newest = INDEXED | FIRST_DYNAMIC_INDEX as u8;
-            output.extend([newest + 1, newest]);
+        let newest = INDEXED | FIRST_DYNAMIC_INDEX as u8;
+        if let TableState::Filled { has_encoding } = self.table {
+            let agent = newest + u8::from(has_encoding);
+            output.extend([agent + 1, agent]);
         } else {
             let mut flag = 0;
             if self.table == TableState::Empty {
-                (self.table, flag) = (TableState::Filled, INCREMENTAL);
+                (self.table, flag) = (
+                    TableState::Filled {
+                        has_encoding: false,
+                    },
+                    INCREMENTAL,
+                );
             }
             encode_literal(AUTHORITY, flag, &site.authority, output);
             encode_literal(AGENT, flag, USER_AGENT, output);
         }
-        if request.accepts_compression {
-            encode_literal(ACCEPT_ENCODING, 0, "gzip, br", output);
+        match &mut self.table {
+            _ if !request.accepts_compression => {}
+            TableState::Filled { has_encoding: true } => output.push(newest),
+            TableState::Filled { has_encoding } => {
+                *has_encoding = true;
+                encode_literal(ACCEPT_ENCODING, INCREMENTAL, ENCODINGS, output);
+            }
+            _ => encode_literal(ACCEPT_ENCODING, 0, ENCODINGS, output),
         }
         if let Some(range) = request.range {
             encode_literal(RANGE, 0, &range.to_string(), output);

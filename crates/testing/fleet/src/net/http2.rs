@@ -2,10 +2,9 @@
 
 use std::{io, mem};
 
-use rustc_hash::FxHashMap;
-
 use super::hpack::{Decoder, Encoder};
 use super::message::{Ending, ExchangeHandler, ExchangeId};
+use super::streams::{Stream, StreamTable};
 use crate::site::Site;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -48,8 +47,7 @@ pub struct Http2Client {
     pub is_output_urgent: bool,
     encoder: Encoder,
     decoder: Decoder,
-    streams: FxHashMap<u32, Stream>,
-    next_stream_id: u32,
+    streams: StreamTable,
     stream_limit: Option<usize>,
     is_draining: bool,
     window: u32,
@@ -63,12 +61,6 @@ pub struct Http2Client {
     data_frame: Option<FrameHeader>,
     /// A HEADERS frame and its block so far, while CONTINUATION frames are due.
     partial_block: Option<(FrameHeader, Vec<u8>)>,
-}
-
-struct Stream {
-    exchange: ExchangeId,
-    consumed_bytes: u32,
-    has_head: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -100,8 +92,7 @@ impl Http2Client {
             is_output_urgent: true,
             encoder: Encoder::default(),
             decoder: Decoder::default(),
-            streams: FxHashMap::default(),
-            next_stream_id: 1,
+            streams: StreamTable::new(),
             stream_limit: None,
             is_draining: false,
             window,
@@ -115,7 +106,8 @@ impl Http2Client {
 
     /// Whether the connection can take another request now.
     pub fn has_capacity(&self) -> bool {
-        !self.is_draining && self.streams.len() < self.stream_limit.unwrap_or(INITIAL_STREAM_LIMIT)
+        !self.is_draining
+            && self.streams.get_open_count() < self.stream_limit.unwrap_or(INITIAL_STREAM_LIMIT)
     }
 
     /// Whether the connection will never take another request.
@@ -125,7 +117,7 @@ impl Http2Client {
 
     /// Whether the connection is draining and has no request in flight.
     pub fn is_finished(&self) -> bool {
-        self.is_draining && self.streams.is_empty()
+        self.is_draining && self.streams.get_open_count() == 0
     }
 
     /// Whether a response body is in progress.
@@ -145,17 +137,8 @@ impl Http2Client {
         exchange: ExchangeId,
         handler: &mut impl ExchangeHandler,
     ) -> u32 {
-        let stream_id = self.next_stream_id;
-        self.next_stream_id += 2;
+        let stream_id = self.streams.open_stream(exchange);
         self.is_draining |= stream_id >= LAST_STREAM_ID;
-        self.streams.insert(
-            stream_id,
-            Stream {
-                exchange,
-                consumed_bytes: 0,
-                has_head: false,
-            },
-        );
         let start = self.output.len();
         write_frame(
             &mut self.output,
@@ -186,8 +169,8 @@ impl Http2Client {
 
     /// Fails every exchange in flight.
     pub fn handle_close(&mut self, handler: &mut impl ExchangeHandler) {
-        for (_, stream) in self.streams.drain() {
-            handler.handle_end(stream.exchange, Ending::ConnectionLost);
+        for stream_id in self.streams.list_ids_after(0) {
+            self.end_stream(stream_id, Ending::ConnectionLost, handler);
         }
     }
 
@@ -197,6 +180,7 @@ impl Http2Client {
         mut input: &[u8],
         handler: &mut impl ExchangeHandler,
     ) -> io::Result<()> {
+        self.prefetch_exchanges(input, handler);
         while !input.is_empty() {
             if let Some(frame) = self.data_frame.take() {
                 let (bytes, rest) = input.split_at(frame.length.min(input.len()));
@@ -218,6 +202,24 @@ impl Http2Client {
             }
         }
         Ok(())
+    }
+
+    /// Prefetches the exchanges whose responses start in `input`, so that their cache misses overlap.
+    fn prefetch_exchanges(&mut self, input: &[u8], handler: &impl ExchangeHandler) {
+        let mut offset = match (self.data_frame, FrameHeader::parse(&self.partial_frame)) {
+            (Some(frame), _) => frame.length,
+            (None, Some(frame)) => HEADER_BYTES + frame.length - self.partial_frame.len(),
+            (None, None) if self.partial_frame.is_empty() => 0,
+            (None, None) => return,
+        };
+        while let Some(frame) = input.get(offset..).and_then(FrameHeader::parse) {
+            if frame.kind == HEADERS
+                && let Some(stream) = self.streams.find_stream(frame.stream_id)
+            {
+                handler.prefetch_exchange(stream.exchange);
+            }
+            offset += HEADER_BYTES + frame.length;
+        }
     }
 
     fn handle_frame(&mut self, bytes: &[u8], handler: &mut impl ExchangeHandler) -> io::Result<()> {
@@ -279,8 +281,7 @@ impl Http2Client {
             GOAWAY => {
                 let last_processed = read_u32(payload)? & 0x7fff_ffff;
                 self.is_draining = true;
-                let unprocessed = self.streams.keys().filter(|id| **id > last_processed);
-                for stream_id in unprocessed.copied().collect::<Vec<_>>() {
+                for stream_id in self.streams.list_ids_after(last_processed) {
                     self.end_stream(stream_id, Ending::Unprocessed, handler);
                 }
             }
@@ -314,7 +315,7 @@ impl Http2Client {
             .decoder
             .decode_response(block)
             .ok_or_else(create_frame_error)?;
-        if let Some(stream) = self.streams.get_mut(&frame.stream_id)
+        if let Some(stream) = self.streams.find_stream(frame.stream_id)
             && !stream.has_head
             && !(100..200).contains(&head.status)
         {
@@ -336,7 +337,7 @@ impl Http2Client {
         handler: &mut impl ExchangeHandler,
     ) -> io::Result<()> {
         if !bytes.is_empty()
-            && let Some(stream) = self.streams.get(&frame.stream_id)
+            && let Some(stream) = self.streams.find_stream(frame.stream_id)
         {
             if !stream.has_head {
                 return Err(create_frame_error());
@@ -355,7 +356,7 @@ impl Http2Client {
     fn update_windows(&mut self, frame: FrameHeader) {
         let stream = self
             .streams
-            .get_mut(&frame.stream_id)
+            .find_stream(frame.stream_id)
             .filter(|_| frame.flags & END_STREAM == 0);
         let stream = stream.map(|stream| (frame.stream_id, &mut stream.consumed_bytes));
         for (stream_id, consumed_bytes) in stream.into_iter().chain([(0, &mut self.consumed_bytes)])
@@ -376,7 +377,7 @@ impl Http2Client {
     }
 
     fn remove_stream(&mut self, stream_id: u32) -> Option<Stream> {
-        let stream = self.streams.remove(&stream_id)?;
+        let stream = self.streams.remove_stream(stream_id)?;
         self.receiving_count -= usize::from(stream.has_head);
         Some(stream)
     }

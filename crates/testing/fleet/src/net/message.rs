@@ -13,6 +13,8 @@ pub type ExchangeId = usize;
 pub trait ExchangeHandler {
     /// Returns the request, at the moment a connection takes it.
     fn start_request(&mut self, id: ExchangeId) -> RequestHead<'_>;
+    /// Announces that a response is about to be handled, so that its state can be prefetched.
+    fn prefetch_exchange(&self, _id: ExchangeId) {}
     /// Receives the final response headers.
     fn handle_head(&mut self, id: ExchangeId, head: ResponseHead);
     /// Receives the next bytes of the body.

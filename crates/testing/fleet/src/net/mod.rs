@@ -6,6 +6,7 @@ mod hpack;
 mod http1;
 mod http2;
 mod message;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -155,9 +156,11 @@ impl Network {
         if self.streams.len() <= id {
             self.streams.resize(id + 1, None);
         }
-        self.streams[id] = None;
-        self.pools[pool].queue.push_back(id);
-        self.dispatch_requests(pool, handler);
+        if !(self.pools[pool].queue.is_empty() && self.start_request(pool, id, handler)) {
+            self.streams[id] = None;
+            self.pools[pool].queue.push_back(id);
+            self.dispatch_requests(pool, handler);
+        }
     }
 
     /// Abandons a request that was sent to `pool` and has not ended.
@@ -201,6 +204,12 @@ impl Network {
             return;
         };
         connection.is_read_closed |= event.is_read_closed() || event.is_error();
+        if connection.is_tls_pending() && event.is_writable() && !event.is_error() {
+            let pool = &self.pools[connection.pool];
+            if let Err(error) = connection.start_tls(&pool.site, pool.options.version, &self.tls) {
+                return self.close_connection(id, Some(error), handler);
+            }
+        }
         let should_read =
             (event.is_readable() || connection.is_read_closed) && !connection.is_throttled;
         self.mark_dirty(id);
@@ -312,18 +321,8 @@ impl Network {
     /// Moves queued requests onto connections, and opens those that the rest need.
     fn dispatch_requests(&mut self, pool_id: PoolId, handler: &mut impl ExchangeHandler) {
         while let Some(&exchange) = self.pools[pool_id].queue.front() {
-            let pool = &mut self.pools[pool_id];
-            self.streams[exchange] = pool.connections.iter().find_map(|&id| {
-                Some((
-                    id,
-                    self.connections[id]
-                        .client
-                        .send_request(&pool.site, exchange, handler)?,
-                ))
-            });
-            if let Some((id, _)) = self.streams[exchange] {
-                pool.queue.pop_front();
-                self.mark_dirty(id);
+            if self.start_request(pool_id, exchange, handler) {
+                self.pools[pool_id].queue.pop_front();
             } else if !self.needs_connection(pool_id) {
                 return;
             } else if let Err(error) = self.open_connection(pool_id) {
@@ -332,6 +331,22 @@ impl Network {
                 self.pools[pool_id].fail_queue(handler);
             }
         }
+    }
+
+    /// Returns whether a connection of the pool had the capacity for `exchange`.
+    fn start_request(
+        &mut self,
+        pool_id: PoolId,
+        exchange: ExchangeId,
+        handler: &mut impl ExchangeHandler,
+    ) -> bool {
+        let pool = &self.pools[pool_id];
+        let stream = pool.connections.iter().find_map(|&id| {
+            let client = &mut self.connections[id].client;
+            Some((id, client.send_request(&pool.site, exchange, handler)?))
+        });
+        self.streams[exchange] = stream;
+        stream.inspect(|(id, _)| self.mark_dirty(*id)).is_some()
     }
 
     fn needs_connection(&mut self, pool_id: PoolId) -> bool {
@@ -361,8 +376,7 @@ impl Network {
         let source = self.source_addresses.pop_front();
         self.source_addresses.extend(source);
         let source = source.or_else(|| pool.select_loopback_address(pool_id));
-        let mut connection =
-            Connection::open(&pool.site, pool_id, &pool.options, source, &self.tls)?;
+        let mut connection = Connection::open(&pool.site, pool_id, &pool.options, source)?;
         let id = self.connections.vacant_key();
         self.poll.registry().register(
             &mut connection.socket,

@@ -1,4 +1,4 @@
-//! Framing that the servers in other tests do not produce.
+//! Framing and failures that the servers in other tests do not produce.
 
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -120,6 +120,38 @@ fn http2_body_is_complete_only_if_its_framing_is() {
             Some(Ending::ConnectionLost)
         );
     }
+}
+
+#[test]
+fn refused_connection_fails_its_requests_without_starting_tls() {
+    // A socket that is bound and does not listen refuses connections.
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    let any_port = std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+    socket.bind(&any_port.into()).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    let url = format!("https://{address}").parse().unwrap();
+    let mut network = Network::new(TlsConfigs::load(None).unwrap(), &[]).unwrap();
+    let options = PoolOptions {
+        version: HttpVersion::Http2,
+        window_bytes: 1024,
+        receive_buffer_bytes: None,
+        is_shared: true,
+    };
+    let pool = network.create_pool(Sites::default().intern_site(&url).unwrap(), options);
+    let (mut responses, mut events) = (Responses::default(), Events::with_capacity(8));
+    for id in 0..2 {
+        network.send_request(pool, id, &mut responses);
+        network.flush_output(0, &mut responses);
+    }
+    assert_eq!(network.connections.len(), 1);
+    assert!(network.connections[0].is_tls_pending());
+
+    network.wait_for_events(&mut events, 0, 60_000_000).unwrap();
+    for event in &events {
+        network.handle_event(event, 0, &mut responses);
+    }
+    let endings = responses.0.map(|response| response.2);
+    assert_eq!(endings, [Some(Ending::ConnectionLost); 2]);
 }
 
 proptest! {

@@ -98,6 +98,17 @@ impl Loader {
         self.reloader.send_reload(session, buffer_ms, context);
     }
 
+    /// Returns when a timer must send the next media request. On a shared connection, a player with a full
+    /// buffer sends it with its next blocking reload if that comes first, which saves a packet.
+    pub fn get_request_timer_us(&self, session: &Session) -> u64 {
+        let may_wait = session.is_rewinding
+            && session.is_low_latency
+            && !self.is_retrying
+            && self.request_at_us > 0
+            && session.viewer.plan.config.players_per_connection > 1;
+        self.request_at_us + u64::from(may_wait) * self.part_duration_us
+    }
+
     /// Counts the parts whose deadline has passed as missing. Called when parts stop being due.
     pub fn record_overdue_parts(&mut self, session: &Session, context: &mut Context) {
         let Some(from_us) = (session.due_from_us)

@@ -20,11 +20,12 @@ mod steering;
 use std::rc::Rc;
 
 use livetier_history::RequestClass;
+use livetier_http::prefetch::prefetch_value;
 
 use crate::audience::Viewer;
 use crate::clock::SECOND_US;
-use crate::exchange::Exchange;
-use crate::net::{Ending, ExchangeId};
+use crate::exchange::{Exchange, Exchanges};
+use crate::net::{Ending, ExchangeHandler, ExchangeId};
 use crate::site::EdgeId;
 use crate::validator::{Outcome, Presentation, Validator};
 use behaviour::Schedule;
@@ -87,10 +88,12 @@ impl Player {
 
     /// Returns the time of the player's next timer. `now_us` is the time of the latest call.
     pub fn get_deadline_us(&self, now_us: u64) -> u64 {
-        let request_times = self
-            .loaders
-            .iter()
-            .flat_map(|loader| [loader.request_at_us, loader.reloader.reload_at_us]);
+        let request_times = self.loaders.iter().flat_map(|loader| {
+            [
+                loader.get_request_timer_us(&self.session),
+                loader.reloader.reload_at_us,
+            ]
+        });
         let request_times = request_times
             .chain([self.entry.send_at_us])
             .filter(|time_us| *time_us > now_us);
@@ -111,6 +114,21 @@ impl Player {
                 .min(action_us),
             u64::min,
         )
+    }
+
+    /// Starts to load the loaders into the cache.
+    pub fn prefetch_loaders(&self) {
+        prefetch_value(&self.loaders[..]);
+    }
+
+    /// Starts to load what the loaders refer to into the cache.
+    pub fn prefetch_requests(&self, exchanges: &Exchanges) {
+        for loader in &self.loaders {
+            loader.reloader.prefetch_receipts();
+            if let Some(id) = loader.exchange {
+                exchanges.prefetch_exchange(id);
+            }
+        }
     }
 
     /// Serves the timers that are due. An early call is harmless.

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use livetier_history::{Position, RequestClass};
+use livetier_http::prefetch::prefetch_value;
 
 use super::Context;
 use super::session::Session;
@@ -45,6 +46,11 @@ impl Reloader {
             reported_position: None,
             receipts: Vec::with_capacity(1),
         }
+    }
+
+    /// Starts to load the receipts into the cache.
+    pub fn prefetch_receipts(&self) {
+        prefetch_value(&self.receipts[..]);
     }
 
     /// Changes to another rendition, whose first reload blocks on its rendition report.

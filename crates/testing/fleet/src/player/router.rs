@@ -17,10 +17,9 @@ use crate::validator::Presentation;
 
 /// For this long after an edge fails a viewer, every other edge is preferred to it.
 const PENALTY_US: u64 = 30 * SECOND_US;
-/// Players that share connections poll on a grid of this period, so that their polls share writes.
-const SHARED_POLL_PERIOD_US: u64 = 500_000;
-/// This many neighbouring slots have the same phase on that grid.
-const SLOTS_PER_POLL_PHASE: u64 = 4096;
+/// Players that share a connection poll on one grid, so that their polls share packets. Its period is the
+/// TTL, up to this.
+const MAX_POLL_PERIOD_US: u64 = SECOND_US;
 const STEERING_TIMEOUT_US: u64 = 2 * SECOND_US;
 
 /// One viewer's routes.
@@ -30,7 +29,7 @@ pub struct Router {
     /// The routes that the server offers, best first. If empty, the endpoints are the routes.
     pathways: Vec<Route>,
     penalties: Vec<Penalty>,
-    poll_phase_us: Option<u64>,
+    shares_connections: bool,
 }
 
 /// The polling of a steering manifest.
@@ -63,8 +62,6 @@ struct Penalty {
 
 impl Router {
     pub fn new(site: Rc<Site>, viewer: &Viewer) -> Self {
-        let poll_phase_us =
-            hash_pair(0, viewer.slot / SLOTS_PER_POLL_PHASE) % SHARED_POLL_PERIOD_US;
         Self {
             current: Route {
                 id: Rc::default(),
@@ -74,7 +71,7 @@ impl Router {
             steering: None,
             pathways: Vec::new(),
             penalties: Vec::new(),
-            poll_phase_us: (viewer.plan.config.players_per_connection > 1).then_some(poll_phase_us),
+            shares_connections: viewer.plan.config.players_per_connection > 1,
         }
     }
 
@@ -212,10 +209,11 @@ impl Router {
             }
         }
         (poller.exchange, poller.deadline_us) = (None, now_us + poller.ttl_us);
-        if let Some(phase_us) = self.poll_phase_us {
-            let earliest_us = (poller.deadline_us - SHARED_POLL_PERIOD_US / 2).max(now_us + 1);
-            poller.deadline_us =
-                (earliest_us - phase_us).next_multiple_of(SHARED_POLL_PERIOD_US) + phase_us;
+        if self.shares_connections {
+            let period_us = poller.ttl_us.min(MAX_POLL_PERIOD_US);
+            let phase_us = poller.site.seed % period_us;
+            let earliest_us = poller.deadline_us - period_us / 2;
+            poller.deadline_us = (earliest_us - phase_us).next_multiple_of(period_us) + phase_us;
         }
     }
 

@@ -39,7 +39,9 @@ pub fn parse_new_text(
     }
     let playlist = MediaPlaylist::parse(text, resolver)?;
     let max_hold_back_us = playlist.target_duration_us * PARSED_TAIL_LENGTH as u64 / 4;
-    if (MIN_RUN_LENGTH..MediaPlaylist::MAX_KNOWN_SEGMENTS).contains(&playlist.segments.len())
+    // The run of a long playlist also serves those that start later.
+    let min_length = MIN_RUN_LENGTH.max(known.as_ref().map_or(0, |run| run.offsets.len() / 2));
+    if (min_length..MediaPlaylist::MAX_KNOWN_SEGMENTS).contains(&playlist.segments.len())
         && playlist.hold_back_us <= Some(max_hold_back_us)
     {
         *known = Some(KnownRun::new(playlist.first_listed_msn, rest));
@@ -74,7 +76,7 @@ impl KnownRun {
         resolver: &mut Resolver,
     ) -> Option<MediaPlaylist> {
         // A delta is much shorter than any run.
-        if rest.len() < self.text.len() / 2 {
+        if rest.len() < *self.offsets.get(MIN_RUN_LENGTH / 2)? {
             return None;
         }
         let head_msn = MediaPlaylist::parse(head, resolver).ok()?.first_listed_msn;
@@ -146,6 +148,16 @@ mod tests {
             let path = segment.whole.as_ref().unwrap().resource.get_path();
             assert!(path.ends_with(&format!("/s{msn}")) && segment.init.is_some());
         }
+    }
+
+    #[test]
+    fn run_serves_a_much_shorter_playlist() {
+        let text = render_playlist(210);
+        let playlist = parse_second_version(&text[..text.find("#EXTINF:2,\ns310\n").unwrap()]);
+        assert_eq!(
+            (playlist.first_msn, playlist.segments.len()),
+            (210, PARSED_TAIL_LENGTH)
+        );
     }
 
     #[test]

@@ -11,7 +11,7 @@ mod reloads;
 mod subtitles;
 mod timeline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -47,6 +47,8 @@ pub struct Validator {
     cohort_indexes: BTreeMap<CohortKey, usize>,
     tracks: Vec<Track>,
     sources: FxHashMap<(usize, Option<usize>, Rc<str>), Rc<Source>>,
+    /// Those of the latest distinct multivariant playlists, newest first.
+    ladders: VecDeque<Rc<[Vec<presentation::Rendition>]>>,
     /// Track indexes by the path of their media playlists.
     playlist_tracks: FxHashMap<String, usize>,
     /// By the path with which viewers open a stream, when it first returned a valid playlist.
@@ -214,6 +216,7 @@ impl Validator {
     /// Drops the state that no player uses, and the evidence older than `before_us` that cannot
     /// show a violation.
     pub fn compact_state(&mut self, before_us: u64) {
+        self.ladders.retain(|ladders| Rc::strong_count(ladders) > 1);
         self.sources
             .retain(|_, source| Rc::strong_count(source) > 1);
         self.tracks

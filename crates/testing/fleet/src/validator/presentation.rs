@@ -16,17 +16,21 @@ use crate::site::{Resolver, Resource, Site};
 /// An edge links playlists that start at multiples of this number of segments.
 const START_INTERVAL: u64 = 256;
 
+/// Covers the live and the 2-hour playlists of sessions that began over two hours.
+const SHARED_LADDER_COUNT: usize = 32;
+
 /// What one viewer can play.
 pub struct Presentation {
     /// At least one route, best first.
     pub routes: Vec<Route>,
     /// The steering manifest.
     pub steering: Option<(Rc<Site>, Resource)>,
-    /// For each pathway, at least one rendition, in ascending order of bandwidth.
-    ladders: Vec<Vec<Rendition>>,
+    /// For each pathway, at least one rendition, in ascending order of bandwidth. Viewers share it.
+    ladders: Rc<[Vec<Rendition>]>,
 }
 
 /// A variant with its separate audio and its subtitles, if it has any.
+#[derive(PartialEq)]
 pub struct Rendition {
     pub main: Rc<Source>,
     pub audio: Option<Rc<Source>>,
@@ -44,7 +48,15 @@ pub struct Source {
     pub is_subtitles: bool,
     /// The latest distinct bodies, newest first.
     pub(super) cache: RefCell<VecDeque<CachedPlaylist>>,
-    pub(super) known_run: RefCell<Option<KnownRun>>,
+    /// Shared by the playlists of one track and directory, which differ only in their first segment.
+    pub(super) known_run: Rc<RefCell<Option<KnownRun>>>,
+}
+
+/// The validator has one source for each playlist.
+impl PartialEq for Source {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
 }
 
 impl Presentation {
@@ -122,7 +134,7 @@ impl Validator {
         Ok(Presentation {
             routes,
             steering,
-            ladders,
+            ladders: self.intern_ladders(ladders),
         })
     }
 
@@ -200,6 +212,15 @@ impl Validator {
         ladder
     }
 
+    fn intern_ladders(&mut self, ladders: Vec<Vec<Rendition>>) -> Rc<[Vec<Rendition>]> {
+        if let Some(known) = self.ladders.iter().find(|known| ***known == ladders) {
+            return known.clone();
+        }
+        self.ladders.truncate(SHARED_LADDER_COUNT - 1);
+        self.ladders.push_front(ladders.into());
+        self.ladders[0].clone()
+    }
+
     fn intern_track(&mut self, id: TrackId) -> usize {
         (self.tracks.iter().position(|track| track.id == id)).unwrap_or_else(|| {
             self.tracks.push(Track::new(id));
@@ -214,23 +235,29 @@ impl Validator {
             resource.site.as_ref().map(|site| site.index),
             resource.target.clone(),
         );
-        let create_source = || {
-            self.playlist_tracks
-                .insert(resource.get_path().to_owned(), track);
-            Rc::new(Source {
-                resource,
-                track,
-                bandwidth,
-                is_subtitles,
-                cache: RefCell::default(),
-                known_run: RefCell::default(),
-            })
-        };
-        self.sources
-            .entry(key)
-            .or_insert_with(create_source)
-            .clone()
+        if let Some(source) = self.sources.get(&key) {
+            return source.clone();
+        }
+        self.playlist_tracks
+            .insert(resource.get_path().to_owned(), track);
+        let sibling = self.sources.values().find(|source| {
+            source.track == track && get_directory(&source.resource) == get_directory(&resource)
+        });
+        let source = Rc::new(Source {
+            known_run: sibling.map_or_else(Rc::default, |sibling| sibling.known_run.clone()),
+            resource,
+            track,
+            bandwidth,
+            is_subtitles,
+            cache: RefCell::default(),
+        });
+        self.sources.insert(key, source.clone());
+        source
     }
+}
+
+fn get_directory(resource: &Resource) -> Option<&str> {
+    Some(resource.get_path().rsplit_once('/')?.0)
 }
 
 /// Replaces `live-N.m3u8` in a multivariant playlist with what it linked `age_segments` earlier.

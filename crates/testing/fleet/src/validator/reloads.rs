@@ -100,11 +100,8 @@ impl Validator {
         let newer = request
             .previous
             .filter(|previous| is_bound(previous) && last < Some(previous.last));
-        let unmet = request.position.filter(|position| {
-            last < Some(*position)
-                && !playlist.is_ended
-                && !self.is_idle_subtitle_reply(exchange, playlist, *position)
-        });
+        let unmet =
+            (request.position).filter(|position| last < Some(*position) && !playlist.is_ended);
         let expectation = match (newer, unmet) {
             (Some(previous), _) => {
                 format!("the viewer had already been told of part {}", previous.last)

@@ -1,13 +1,9 @@
 //! The rules that are special to subtitle renditions.
 
-use livetier_history::{ObjectKey, Position, Predicate};
+use livetier_history::Predicate;
 
 use super::Validator;
 use crate::exchange::Exchange;
-use crate::playlist::MediaPlaylist;
-
-/// A playlist includes everything that was committed this long before it was sent.
-const MAX_PLAYLIST_AGE_US: u64 = 700_000;
 
 /// The `EXT-X-MEDIA` attributes that a rendition has had.
 pub(super) struct KnownTag {
@@ -20,29 +16,6 @@ pub(super) struct KnownTag {
 }
 
 impl Validator {
-    /// Whether `playlist` may lack the requested `position`. An edge answers a reload of subtitles after
-    /// 0.6 target durations, but only while that part does not exist.
-    pub(super) fn is_idle_subtitle_reply(
-        &self,
-        exchange: &Exchange,
-        playlist: &MediaPlaylist,
-        position: Position,
-    ) -> bool {
-        let Some(source) = (exchange.request.source.as_ref()).filter(|source| source.is_subtitles)
-        else {
-            return false;
-        };
-        let evidence = &self.tracks[source.track].evidence;
-        let parts = (evidence.objects.range(ObjectKey::Part(position)..))
-            .take_while(|(key, _)| matches!(key, ObjectKey::Part(_)));
-        let listed_us = parts.filter_map(|(_, part)| Some(part.listings.first()?.first_named_us));
-        let reported_us =
-            (evidence.first_reported_us.range(position..)).map(|(_, time_us)| *time_us);
-        exchange.end_us - exchange.get_start_us() >= playlist.target_duration_us * 3 / 5
-            && (listed_us.chain(reported_us))
-                .all(|time_us| time_us + MAX_PLAYLIST_AGE_US >= exchange.end_us)
-    }
-
     /// Compares `text` with the earlier tags of `track`. A description can change. But a multivariant
     /// playlist includes everything that preceded its request, so it never returns to a replaced one.
     pub(super) fn check_subtitle_tag(&mut self, track: usize, text: &str, exchange: &Exchange) {

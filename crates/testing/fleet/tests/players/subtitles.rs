@@ -93,7 +93,7 @@ fn edges_that_list_subtitles_differently_are_reported() {
 }
 
 #[test]
-fn reload_of_idle_subtitles_may_lack_the_requested_part() {
+fn reload_of_idle_subtitles_that_lacks_the_requested_part_is_reported() {
     let stream = Stream::new();
     let part_count = stream.count_parts();
     let server = start_server("edge", stream, "English", move |call, reply| {
@@ -103,11 +103,8 @@ fn reload_of_idle_subtitles_may_lack_the_requested_part() {
         }
     });
     let config = create_config(&[&server], create_subtitled_group());
-    play_without_violations(&config, |_| {
-        server
-            .count_calls(|call| call.track == TRACK && matches!(call.kind, Kind::Playlist(Some(_))))
-            > 30
-    });
+    let history = play_until(&config, |progress| progress.violations > 0);
+    assert_proof(&history, Predicate::P2c, "the reload asked for part");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use livetier_synthetic::{
     get_unix_time_us,
 };
 use livetier_timeline::{InitId, Part, PartLookup, Position, Stream, Timeline, TrackId, TrackKind};
-use livetier_wire::{FeedMessage, client::Connection};
+use livetier_wire::{FeedMessage, FeedRequest, client::Connection};
 use parking_lot::Mutex;
 use tokio::{net::TcpStream, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -70,13 +70,17 @@ async fn follow_feed(origin: &NodeConfig, tls: &NodeTls, tap: &Mutex<TimelineTap
     let transport = tls.connect_peer(stream, &origin.identity()).await?;
     let (connection, future) = Connection::perform_handshake(transport).await?;
     let _connection_task = AbortOnDropHandle::new(tokio::spawn(future));
-    let (mut feed, mut timeline) = (connection.open_feed(None).await?, Timeline::default());
+    let (mut feed, mut timeline) = (
+        connection.open_feed(&FeedRequest::default()).await?,
+        Timeline::default(),
+    );
     loop {
         match feed.read_message().await? {
             FeedMessage::Tail { timeline: tail, .. } => timeline = *tail,
             FeedMessage::Records { records, .. } => {
                 (records.iter()).try_for_each(|record| timeline.apply_record(record))?
             }
+            message => anyhow::bail!("a feed without a subscription has sent {message:?}"),
         }
         if let Some(stream) = timeline.find_stream(STREAM_NAME) {
             tap.lock().record_new_parts(stream)?;

@@ -41,7 +41,7 @@ pub struct IngestFault {
     pub discontinuities: u64,
 }
 
-/// docs/encoder-scenarios.md describes each.
+/// docs/scenarios.md describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum IngestFaultKind {

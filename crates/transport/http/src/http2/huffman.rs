@@ -12,46 +12,84 @@ use super::hpack::CompressionError;
 const LOOKUP_BITS: u32 = 12;
 const MAX_CODE_BITS: u32 = 30;
 const MIN_CODE_BITS: usize = 5;
+/// The most symbols from the four lookups that one refill allows.
+const GROUP_BYTES: usize = 8;
 
 /// Decodes `input` into `buffer`, and returns the decoded part of it.
 pub fn decode<'a>(input: &[u8], buffer: &'a mut Vec<u8>) -> Result<&'a [u8], CompressionError> {
     let tables = &*TABLES;
     let total_bits = input.len() * 8;
-    // A lookup always writes two bytes, even if it yields one symbol.
-    buffer.resize(buffer.len().max(total_bits / MIN_CODE_BITS + 2), 0);
+    // One symbol may end after the input, and a lookup always writes two bytes.
+    let max_length = total_bits / MIN_CODE_BITS + 1 + 2 * GROUP_BYTES;
+    buffer.resize(buffer.len().max(max_length), 0);
     let output = buffer.as_mut_slice();
-    let (mut position, mut length) = (0, 0);
-    while position < total_bits {
-        let mut window = load_window(input, position);
-        let start_position = position;
-        // A window has at least 57 bits, which is enough for four lookups.
-        for _ in 0..4 {
-            let pair = tables.pairs[(window >> (64 - LOOKUP_BITS)) as usize];
-            if position + usize::from(pair.bit_count) > total_bits {
-                break;
-            }
-            output[length..length + 2].copy_from_slice(&pair.symbols);
-            length += usize::from(pair.symbol_count);
-            position += usize::from(pair.bit_count);
-            window <<= pair.bit_count;
+    let (mut reader, mut length) = (BitReader::default(), 0);
+    loop {
+        reader.refill_window(input);
+        let group = &mut output[length..length + 2 * GROUP_BYTES];
+        let mut group_length = 0;
+        // At a longer code, and at the ones after the input, a lookup consumes nothing.
+        for _ in 0..GROUP_BYTES / 2 {
+            let pair = tables.pairs[(reader.window >> (64 - LOOKUP_BITS)) as usize];
+            group[group_length % GROUP_BYTES..][..2].copy_from_slice(&pair.symbols);
+            group_length += usize::from(pair.symbol_count);
+            reader.consume_bits(pair.bit_count);
         }
-        if position > start_position {
+        length += group_length;
+        if group_length > 0 {
             continue;
         }
+        let remaining_bits =
+            (total_bits.checked_sub(reader.get_position())).ok_or(CompressionError)?;
         // Section 5.2: padding is at most 7 bits, all ones.
-        if window >> 56 == 0xff && total_bits - position < 8 {
-            break;
+        if reader.window >> 56 == 0xff && remaining_bits < 8 {
+            return Ok(&output[..length]);
         }
-        let code = find_code(&tables.codes, (window >> (64 - MAX_CODE_BITS)) as u32);
-        position += usize::from(code.bit_count);
+        let code = find_code(
+            &tables.codes,
+            (reader.window >> (64 - MAX_CODE_BITS)) as u32,
+        );
+        reader.consume_bits(code.bit_count);
         // Symbol 256 is EOS, which must not appear.
-        output[length] = u8::try_from(code.symbol)
-            .ok()
-            .filter(|_| position <= total_bits)
-            .ok_or(CompressionError)?;
+        output[length] = u8::try_from(code.symbol).map_err(|_| CompressionError)?;
         length += 1;
     }
-    Ok(&output[..length])
+}
+
+/// Reads the bits of an input, followed by ones. The address of a refill does not depend on the lookups
+/// just before it, so the processor overlaps them.
+#[derive(Default)]
+struct BitReader {
+    /// The next bits, left-aligned.
+    window: u64,
+    bit_count: usize,
+    /// The index of the first byte that `bit_count` does not include.
+    byte_index: usize,
+}
+
+impl BitReader {
+    /// Raises `bit_count` to at least 56.
+    fn refill_window(&mut self, input: &[u8]) {
+        let rest = input.get(self.byte_index..).unwrap_or_default();
+        let word = match rest.first_chunk() {
+            Some(&bytes) => u64::from_be_bytes(bytes),
+            None => {
+                (rest.iter().rev()).fold(u64::MAX, |word, &byte| word >> 8 | u64::from(byte) << 56)
+            }
+        };
+        self.window |= word >> self.bit_count;
+        self.byte_index += (63 - self.bit_count) / 8;
+        self.bit_count |= 56;
+    }
+
+    fn consume_bits(&mut self, count: u8) {
+        self.window <<= count;
+        self.bit_count -= usize::from(count);
+    }
+
+    fn get_position(&self) -> usize {
+        8 * self.byte_index - self.bit_count
+    }
 }
 
 struct Tables {
@@ -121,16 +159,6 @@ fn build_pair(codes: &[Code], prefix: u32) -> Pair {
 /// Returns the code that is a prefix of `bits`. The first code is all zeros, so there is one.
 fn find_code(codes: &[Code], bits: u32) -> Code {
     codes[codes.partition_point(|code| code.bits <= bits) - 1]
-}
-
-/// Returns the bits of `input` from bit `position` on, left-aligned, with ones after its end.
-fn load_window(input: &[u8], position: usize) -> u64 {
-    let rest = &input[position / 8..];
-    let bytes = rest
-        .first_chunk()
-        .copied()
-        .unwrap_or_else(|| std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0xff)));
-    u64::from_be_bytes(bytes) << (position % 8)
 }
 
 /// The length of each symbol's code, in bits.

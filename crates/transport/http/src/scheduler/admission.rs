@@ -10,8 +10,14 @@ use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
 
 /// New clients are admitted until established connections and refusals would take this share of the
 /// thread. The rest is for startups, and for a processor that slows down.
-const NEW_CLIENT_UTILIZATION: f64 = 0.95;
-/// The same while others are being refused, so that the thread stays at its limit.
+const NEW_CLIENT_UTILIZATION: f64 = 0.93;
+/// While the processor is slower than it was, new clients may still replace those who leave, if they fit at
+/// all. The limit is then the audience times this factor, but no more than the limit at which it was admitted.
+const RECENT_AUDIENCE_FACTOR: f64 = 1.02;
+/// A link's queue hides its rate until it is nearly full, so the meter's windows overstate it. On a thread that
+/// waits for the link for this share of its time, the limit follows the lowest recent speed instead.
+const MIN_LINK_UTILIZATION: f64 = 0.5;
+/// The utilization while others are being refused, so that the thread stays at its limit.
 const WAITING_CLIENT_UTILIZATION: f64 = 0.92;
 /// The same for clients that resume, which therefore precede new ones.
 const RESUMING_CLIENT_UTILIZATION: f64 = 1.0;
@@ -34,7 +40,8 @@ const LATE_HOLD_TIME: Duration = Duration::from_secs(2);
 /// A client that stayed after a shedding is not told of another within this time. It has nowhere to go,
 /// and would give up after a few refusals.
 const MIN_REFUSAL_SPACING: Duration = Duration::from_secs(30);
-/// More waiting arrivals are a surge, if the arrivals of the next [`SURGE_HORIZON_S`] would exceed the limit.
+/// More waiting arrivals are a surge if they exceed the limit. If they arrive faster than
+/// [`MAX_STARTING_SHARE`] allows them to start, those of the next [`SURGE_HORIZON_S`] count too.
 /// A refusal costs a quarter of a startup, so refusing new clients is then the fastest way to answer all of
 /// them, and to reach those that resume.
 const SURGE_ARRIVAL_COUNT: usize = 256;
@@ -58,6 +65,8 @@ pub struct Admission {
     /// The active connections that were shed or refused, at the last sample.
     waiting_count: usize,
     pub shed_total: u64,
+    /// See [`RECENT_AUDIENCE_FACTOR`].
+    recent_limit: usize,
     closed_until: Instant,
     strict_until: Instant,
     /// Until then, the strict limit leaves no room, because an established connection was late.
@@ -74,6 +83,7 @@ impl Admission {
             starting_count: 0,
             waiting_count: 0,
             shed_total: 0,
+            recent_limit: 0,
             closed_until: now,
             strict_until: now,
             late_until: now,
@@ -181,7 +191,7 @@ impl Scheduler {
             queue_delay: self.meter.get_max_wait(),
             connection_count: self.clients.len(),
             admitted_count: self.admission.admitted_count,
-            admission_limit: self.meter.compute_limit(NEW_CLIENT_UTILIZATION),
+            admission_limit: self.compute_ordinary_limit(),
             is_full: !self.has_room(Applicant::New, false, now)
                 || self.meter.get_committed_share() >= NEW_CLIENT_UTILIZATION,
         }
@@ -222,7 +232,15 @@ impl Scheduler {
             self.admission.usage_period_start = now;
         }
         let times = self.meter.finish_sample(established_count, admitted_count);
-        self.protection.finish_sample(times, &mut members);
+        let limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION);
+        self.admission.recent_limit = (self.admission.recent_limit.max(limit.unwrap_or(0)))
+            .min((RECENT_AUDIENCE_FACTOR * admitted_count as f64) as usize);
+        self.protection.record_delay(self.measure_delay(now));
+        let had_shortage = self.protection.has_shortage();
+        (self.protection).finish_sample(times, &mut members, now < self.admission.strict_until);
+        if had_shortage || self.protection.has_shortage() {
+            self.reclassify_clients(now);
+        }
         if self.can_clients_move()
             && let Some(capacity) = self.protection.find_lasting_capacity()
             && let Some(rank) = find_rank(&mut members, capacity)
@@ -251,8 +269,9 @@ impl Scheduler {
         };
         let admission = &mut self.admission;
         admission.admitted_count = admission.admitted_count.saturating_sub(1);
-        client.was_shed = true;
+        (client.was_shed, client.has_been_late) = (true, true);
         admission.shed_total += 1;
+        admission.recent_limit = 0;
         admission.closed_until = now + CLOSED_DURATION;
         admission.strict_until = now + STRICT_DURATION;
         self.meter.record_shedding();
@@ -274,10 +293,6 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn has_late_clients(&self, now: Instant) -> bool {
-        now < self.admission.late_until
-    }
-
     pub(super) fn record_late_turn(&mut self, now: Instant) {
         self.admission.late_until = now + LATE_HOLD_TIME;
     }
@@ -291,19 +306,15 @@ impl Scheduler {
     }
 
     pub(super) fn detect_surge(&mut self, now: Instant) {
-        let classes = [
-            Class::Startup,
-            Class::Arrival,
-            Class::ExpectedHandshake,
-            Class::Handshake,
-        ];
-        let waiting_count = self.queues.count_members(&classes);
-        if waiting_count > SURGE_ARRIVAL_COUNT
+        let waiting_count = self.count_waiting_arrivals();
+        if waiting_count + self.queues.count_members(&[Class::Startup]) > SURGE_ARRIVAL_COUNT
             && let Some(arrival_count) = self.meter.count_new_arrivals()
-            && let Some(limit) = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)
+            && let Some(limit) = self.compute_ordinary_limit()
         {
             // The first audience of a thread fits more often than not, and its estimate is still low.
-            let horizon_s = match self.is_in_surge(now) || self.meter.has_steady_audience() {
+            let is_sudden = self.meter.has_steady_audience()
+                && arrival_count as f64 > MAX_STARTING_SHARE * limit as f64;
+            let horizon_s = match self.is_in_surge(now) || is_sudden {
                 true => SURGE_HORIZON_S,
                 false => 0,
             };
@@ -311,6 +322,10 @@ impl Scheduler {
                 self.admission.surge_until = now + SURGE_HOLD_TIME;
             }
         }
+    }
+
+    fn count_waiting_arrivals(&self) -> usize {
+        (self.queues).count_members(&[Class::Arrival, Class::ExpectedHandshake, Class::Handshake])
     }
 
     fn has_room(&self, applicant: Applicant, is_retry: bool, now: Instant) -> bool {
@@ -329,10 +344,25 @@ impl Scheduler {
             (Applicant::New, _) if now < admission.strict_until => {
                 self.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
             }
-            (Applicant::New, _) => self.meter.compute_limit(NEW_CLIENT_UTILIZATION),
+            // A queue that does not fit would fill every peak of the limit, so the strict one starts at once.
+            (Applicant::New, _) => (self.compute_ordinary_limit())
+                .map(|limit| limit.saturating_sub(self.count_waiting_arrivals())),
         };
         limit.is_none_or(|limit| admission.admitted_count < limit)
             && (applicant != Applicant::New || self.has_startup_room(is_retry))
+    }
+
+    /// Returns the limit for new clients while nobody is being refused.
+    fn compute_ordinary_limit(&self) -> Option<usize> {
+        let full_limit = self.meter.compute_limit(RESUMING_CLIENT_UTILIZATION)?;
+        let limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)?;
+        let limit = limit.max(full_limit.min(self.admission.recent_limit));
+        Some(match self.protection.limit {
+            Some(protected_limit) if self.meter.get_link_utilization() > MIN_LINK_UTILIZATION => {
+                limit.min(MIN_LIMIT.max((NEW_CLIENT_UTILIZATION * protected_limit) as usize))
+            }
+            _ => limit,
+        })
     }
 
     /// A saturated thread postpones work, which lowers the measured time of each connection, but not its speed.

@@ -1,9 +1,9 @@
 //! Decides which connection a thread serves next. It performs no I/O and reads no clock.
 //!
-//! Admitted connections are served by seniority, so a thread that is short of CPU time or link makes
-//! the newest wait, without having to notice the shortage. One that waits past its deadline gets a
-//! minimal turn. If that repeats it is shed, and its client is told to move. `journal/seniority.md` has the
-//! measured gain of each rule.
+//! The most senior connections that the thread can sustain are protected, and share its delays by their
+//! clients' reserves. The others follow by seniority, so a thread that is short of CPU time or link makes
+//! the newest wait. One that waits past its deadline gets a minimal turn. If that repeats it is shed, and its
+//! client is told to move. `journal/seniority.md` has the measured gain of each rule.
 //!
 //! Report events with the `schedule_*` methods, and pass each turn of [`Scheduler::poll_turn`] to
 //! [`Scheduler::finish_turn`]. Without a turn, sleep and then call [`Scheduler::record_sleep`].
@@ -30,7 +30,7 @@ use self::meter::LoadMeter;
 pub use self::meter::SAMPLE_INTERVAL;
 use self::protection::Protection;
 use self::queues::{Class, KeyedQueue, RunQueues};
-use self::rounds::StartedRound;
+use self::rounds::{StartedRound, Urgency};
 pub use self::turns::{LARGE_WRITE_BYTES, Turn, TurnKind, TurnReport};
 use crate::Seniority;
 
@@ -81,12 +81,6 @@ pub struct Scheduler {
     meter: LoadMeter,
     protection: Protection,
     latest_round: Option<StartedRound>,
-    /// The oldest round that is due and unfinished, or else the last that was.
-    current_round: Option<StartedRound>,
-    /// The key that the last round which became due had in [`Class::Released`].
-    last_due_key: Option<Instant>,
-    /// When the members of [`Class::Early`] become due.
-    early_end_time: Instant,
     /// Output belongs to `latest_round` until the next turn.
     is_round_open: bool,
     /// The connection whose turn it is. That turn sends its output.
@@ -138,6 +132,8 @@ struct Client {
     connection_count: usize,
     /// It has lost an admission.
     was_shed: bool,
+    /// At some time it was shed, or missed a deadline while it was not protected.
+    has_been_late: bool,
     /// Until this time, its requests are expected to get expedited responses.
     polling_end_time: Instant,
     /// Its current or last large body was announced with [`crate::Responder::expect_request`].
@@ -159,6 +155,11 @@ struct Client {
     /// The last round that included it.
     round: Option<StartedRound>,
     interval: Duration,
+    urgency: Urgency,
+    /// Its latest key in [`Class::Due`].
+    due_time: Instant,
+    /// When the output of that key became available.
+    release_time: Instant,
     turn_time: Instant,
     /// From this time on, it counts as [`meter::Activity::Established`].
     established_time: Instant,
@@ -189,9 +190,6 @@ impl Scheduler {
             meter: LoadMeter::default(),
             protection: Protection::default(),
             latest_round: None,
-            last_due_key: None,
-            current_round: None,
-            early_end_time: now,
             is_round_open: false,
             serving_index: None,
             late_excess_s: [0.0; 3],
@@ -216,6 +214,7 @@ impl Scheduler {
             has_had_input: false,
             connection_count: 1,
             was_shed: false,
+            has_been_late: false,
             polling_end_time: now,
             is_behind: false,
             first_load_end_time: now,
@@ -227,6 +226,9 @@ impl Scheduler {
             has_unsent_head: false,
             round: None,
             interval: DEFAULT_INTERVAL,
+            urgency: Urgency::new(now),
+            due_time: now,
+            release_time: now,
             turn_time: now,
             established_time: now,
             body_end_time: None,
@@ -297,7 +299,7 @@ impl Scheduler {
         match self.latest_round {
             _ if client.class.is_some() => self.update_deadline(index),
             Some(round) if round.start_time >= next_round_time || client.is_behind => {
-                self.join_round(index, round, now)
+                self.catch_up_with_round(index, round, now)
             }
             _ => self.enqueue_client(index, Class::Deferred, next_round_time, now),
         }
@@ -314,11 +316,11 @@ impl Scheduler {
         let client = &self.clients[index];
         match self.latest_round {
             Some(round) if self.is_round_open && client.is_admitted() => {
-                if client.class.is_none_or(|class| class > Class::Released) {
+                if client.class.is_none_or(|class| class > Class::Startup) {
                     self.join_round(index, round, now);
                 }
             }
-            _ if client.class.is_some_and(|class| class <= Class::Released) => {}
+            _ if client.class.is_some_and(|class| class <= Class::Startup) => {}
             _ => self.schedule_work(index, now),
         }
     }
@@ -389,21 +391,21 @@ impl Scheduler {
     /// Queues the connection at `index` in the highest class that its status allows.
     fn schedule_work(&mut self, index: usize, now: Instant) {
         let client = &self.clients[index];
-        let status = client.status;
+        let (status, old_class, old_ready_time) = (client.status, client.class, client.ready_time);
         let (class, key) = match status {
             Status::Admitted(_) if client.is_starting(now) => {
                 (Class::Startup, self.get_rank(index, now))
             }
-            Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
+            Status::Admitted(_) => self.classify_reaction(index, now),
             Status::AwaitingHello if client.is_expected => (Class::ExpectedHandshake, now),
             Status::AwaitingHello => (Class::Handshake, now),
             Status::Undecided => (Class::Arrival, now),
             Status::Shed | Status::Interrupted | Status::Refused => (Class::Retry, now),
         };
-        let ready_time = match client.class {
+        let ready_time = match old_class {
             Some(old_class) if old_class <= class => return self.update_deadline(index),
             None | Some(Class::Deferred) => now,
-            Some(_) => client.ready_time,
+            Some(_) => old_ready_time,
         };
         self.enqueue_client(index, class, key, ready_time);
         if matches!(status, Status::AwaitingHello | Status::Undecided) {
@@ -497,11 +499,6 @@ impl Client {
 
     fn is_starting(&self, now: Instant) -> bool {
         self.is_admitted() && now < self.startup_end_time
-    }
-
-    /// Returns when its pending work is late.
-    fn get_late_time(&self) -> Instant {
-        self.ready_time + DEADLINE_INTERVAL_COUNT * self.interval
     }
 
     /// Returns when it stops waiting in its class.

@@ -1,7 +1,7 @@
 //! Estimates how many of the most senior connections the thread can sustain at its present speed.
 //!
-//! These are protected: a round waits longer for their work than for that of the others. The estimate only
-//! refines the order of service. With an error in it, seniority and the deadlines still apply.
+//! These are protected: their work precedes that of all others. A slowdown that the clients' reserves can
+//! absorb leaves all connections protected.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -11,11 +11,28 @@ use super::meter::{LONG_SAMPLE_COUNT, MAX_REFUSAL_SHARE, SHORT_SAMPLE_COUNT, Sam
 
 /// Protected connections and late turns may take this share of the thread.
 const PROTECTED_UTILIZATION: f64 = 0.98;
+/// They also leave the share that would clear the backlog in this time.
+const BACKLOG_CLEARING_S: f64 = 10.0;
 /// The speed is the lowest of all windows from this many samples to [`SHORT_SAMPLE_COUNT`].
 const MIN_SAMPLE_COUNT: usize = 3;
 /// A window of no length may contain this much lost time, such as one period of a CPU quota. The tolerance
 /// falls to zero at [`SHORT_SAMPLE_COUNT`].
 const MAX_TOLERATED_DELAY_S: f64 = 0.04;
+/// All connections are protected until serving all of them would have left a growing backlog of this size. The
+/// first applies if it grows so fast that the shortest window shows a shortage.
+const MAX_FAST_BACKLOG_S: f64 = 0.15;
+const MAX_SLOW_BACKLOG_S: f64 = 0.3;
+/// Either, while clients are being refused. The newest are then there only because the thread seemed to have room.
+const MAX_OVERLOAD_BACKLOG_S: f64 = 0.015;
+/// The estimate can be some percent too high. So the protected connections are reduced by this share at each
+/// sample in which one was served this many intervals after its key, without and with an overload.
+const CORRECTION_STEP: f64 = 0.02;
+const MAX_DELAY_COUNTS: [f64; 2] = [1.7, 1.1];
+const MAX_CORRECTION: f64 = 0.15;
+/// The correction falls by this much at any other sample.
+const CORRECTION_DECAY: f64 = 0.001;
+/// The connections that are not protected lose any further backlog, so it does not prolong the shortage.
+const MAX_BACKLOG_S: f64 = 0.4;
 /// The late turns of a connection cost this share of serving it. They start only after its deadline, so
 /// they have to be predicted.
 const LATE_COST_SHARE: f64 = 0.1;
@@ -31,6 +48,10 @@ pub struct Protection {
     /// The number of connections that can be protected. It is unknown until some are established.
     pub limit: Option<f64>,
     first_unprotected_rank: Option<Instant>,
+    /// The work that would be waiting if all connections were served, apart from that of a large round.
+    backlog_s: f64,
+    /// The share by which fewer connections are protected than the estimate allows.
+    correction: f64,
     /// The consecutive samples at which the shortest window could not sustain the admitted connections.
     shortage_count: usize,
 }
@@ -52,6 +73,8 @@ struct Sample {
     /// The number of those connections, integrated over the period.
     protected_seconds: f64,
     late_s: f64,
+    /// The longest delay of a protected connection, in intervals.
+    max_delay_count: f64,
     elapsed_s: f64,
 }
 
@@ -82,6 +105,16 @@ impl Protection {
         self.current.late_s += duration.as_secs_f64();
     }
 
+    /// Records that a protected connection was served `interval_count` intervals after its key.
+    pub fn record_delay(&mut self, interval_count: f64) {
+        self.current.max_delay_count = self.current.max_delay_count.max(interval_count);
+    }
+
+    /// Records that no admitted connection is waiting.
+    pub fn clear_backlog(&mut self) {
+        self.backlog_s = 0.0;
+    }
+
     /// Records any other turn of `member`.
     pub fn record_turn(&mut self, member: Member, report: TurnReport, duration: Duration) {
         if self.is_measured(member) {
@@ -91,7 +124,13 @@ impl Protection {
         }
     }
 
-    pub fn finish_sample(&mut self, times: SampleTimes, members: &mut [Member]) {
+    /// `is_overloaded` is true while clients are being refused or shed.
+    pub fn finish_sample(
+        &mut self,
+        times: SampleTimes,
+        members: &mut [Member],
+        is_overloaded: bool,
+    ) {
         let measured_count = members
             .iter()
             .filter(|&&member| self.is_measured(member))
@@ -115,13 +154,38 @@ impl Protection {
             .min_by(f64::total_cmp);
         let measured_share = self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.late_s)
             / self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.elapsed_s);
+        let is_absorbed = self.update_backlog(member_count, is_overloaded);
+        let utilization = PROTECTED_UTILIZATION - self.backlog_s / BACKLOG_CLEARING_S;
         self.limit = capacity.map(|capacity| {
             let late_share = measured_share.max(LATE_COST_SHARE * (member_count / capacity - 1.0));
-            capacity * (PROTECTED_UTILIZATION - late_share.min(MAX_REFUSAL_SHARE))
+            capacity * (utilization - late_share.min(MAX_REFUSAL_SHARE))
         });
-        self.first_unprotected_rank = self
-            .limit
-            .and_then(|limit| find_rank(members, limit as usize));
+        let change = match sample.max_delay_count > MAX_DELAY_COUNTS[usize::from(is_overloaded)] {
+            true => CORRECTION_STEP,
+            false => -CORRECTION_DECAY,
+        };
+        self.correction = (self.correction + change).clamp(0.0, MAX_CORRECTION);
+        let count = (self.limit.filter(|_| !is_absorbed))
+            .map_or(member_count, |limit| limit.min(member_count));
+        self.first_unprotected_rank =
+            find_rank(members, (count * (1.0 - self.correction)) as usize);
+    }
+
+    /// Adds the newest sample to `backlog_s`, and returns whether the clients' reserves can absorb that.
+    fn update_backlog(&mut self, member_count: f64, is_overloaded: bool) -> bool {
+        let Some(capacity) = self.compute_tolerant_capacity(MIN_SAMPLE_COUNT, 0.0) else {
+            return true;
+        };
+        let Sample {
+            elapsed_s, late_s, ..
+        } = self.samples[0];
+        let growth_s = (member_count / capacity - 1.0) * elapsed_s + late_s;
+        self.backlog_s = (self.backlog_s + growth_s).clamp(0.0, MAX_BACKLOG_S);
+        match self.shortage_count {
+            _ if is_overloaded => self.backlog_s < MAX_OVERLOAD_BACKLOG_S,
+            0 => growth_s < 0.0 || self.backlog_s < MAX_SLOW_BACKLOG_S,
+            _ => self.backlog_s < MAX_FAST_BACKLOG_S,
+        }
     }
 
     fn is_measured(&self, member: Member) -> bool {
@@ -131,10 +195,15 @@ impl Protection {
     /// Returns the number of connections that would fill the thread at the speed of the last `sample_count`
     /// samples, if those contain enough work.
     fn compute_capacity(&self, sample_count: usize) -> Option<f64> {
-        let demand = self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.work)
-            / self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.protected_seconds);
         let tolerance_s =
             MAX_TOLERATED_DELAY_S * (1.0 - sample_count as f64 / SHORT_SAMPLE_COUNT as f64);
+        self.compute_tolerant_capacity(sample_count, tolerance_s)
+    }
+
+    /// The same, without `tolerance_s` of the time that the work took.
+    fn compute_tolerant_capacity(&self, sample_count: usize, tolerance_s: f64) -> Option<f64> {
+        let demand = self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.work)
+            / self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.protected_seconds);
         let speed = self.sum_samples(sample_count, |sample| sample.work)
             / (self.sum_samples(sample_count, |sample| sample.work_s) - tolerance_s);
         Some(speed / demand).filter(|capacity| capacity.is_finite() && *capacity > 0.0)

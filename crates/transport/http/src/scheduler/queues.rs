@@ -6,15 +6,12 @@ use std::time::Instant;
 /// Why a connection waits for the thread. A connection only moves to a class that is listed earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// Work of an admitted connection, by seniority.
+    /// Work of a protected connection, by the time at which its client needs it.
     Due,
-    /// The same within [`crate::STARTUP_DURATION`] of its admission, except for rounds.
+    /// Work of any other admitted connection, by seniority.
+    Unprotected,
+    /// Work within [`crate::STARTUP_DURATION`] of an admission, except for rounds, by seniority.
     Startup,
-    /// Like `Due`, for a round that has started before it may preempt older work. It yields to the
-    /// requests with which clients react to the previous round.
-    Early,
-    /// Like `Due`, for a round that has not started, by the time at which it preempts older work.
-    Released,
     /// Input that follows a large body, by the time from which it may join a round.
     Deferred,
     /// Work of a connection that is not admitted, in arrival order.
@@ -96,6 +93,12 @@ impl RunQueues {
     /// Returns the lowest key of `class`, and its index.
     pub fn peek_first(&self, class: Class) -> Option<(Instant, usize)> {
         self.queues[class as usize].first().copied()
+    }
+
+    /// Returns the index that `position` others of `class` precede.
+    pub fn find_nth(&self, class: Class, position: usize) -> Option<usize> {
+        let &(_, index) = self.queues[class as usize].iter().nth(position)?;
+        Some(index)
     }
 
     pub fn peek_last(&self, class: Class) -> Option<(Instant, usize)> {

@@ -103,16 +103,34 @@ impl Thread {
 }
 
 #[test]
-fn round_waits_for_the_previous_one_and_then_preempts_it_by_seniority() {
-    for (elapsed_ms, expected) in [(199, [1, 0, 2]), (200, [2, 1, 0])] {
+fn round_follows_the_previous_one_unless_that_waits_for_unprotected_clients() {
+    for (delay_count, expected) in [(1.0, [1, 0, 2]), (1.9, [1, 2, 0])] {
         let mut thread = Thread::with_clients(3);
+        thread.scheduler.protection.record_delay(delay_count);
+        thread.scheduler.finish_sample(thread.now);
         thread.start_round(0, &[0, 2, 1]);
         assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
         thread.work_for(333);
         thread.start_round(100, &[2]);
-        thread.work_for(elapsed_ms);
         assert_eq!(thread.serve_all(), expected);
     }
+}
+
+#[test]
+fn round_starts_with_slow_links_and_ends_with_long_reserves() {
+    let mut thread = Thread::with_clients(0);
+    for (reserve_ms, transfer_ms) in [(300, 0), (100, 0), (300, 900), (0, 0)] {
+        let Thread { scheduler, now } = &mut thread;
+        let index = scheduler.add_client(false, *now);
+        scheduler.admit_client(index, Applicant::New, *now);
+        scheduler.set_extra_reserve(index, Duration::from_millis(reserve_ms), *now);
+        thread.sleep_for(2000);
+        (thread.scheduler).measure_transfer(index, thread.now, || {
+            Some(Duration::from_millis(transfer_ms))
+        });
+    }
+    thread.start_round(0, &[0, 1, 2, 3]);
+    assert_eq!(thread.serve_all(), [2, 3, 1, 0]);
 }
 
 #[test]
@@ -176,15 +194,16 @@ fn arrivals_precede_a_round_only_while_that_is_ahead_of_its_pace() {
 }
 
 #[test]
-fn reaction_to_a_round_precedes_the_next_until_that_preempts_it() {
-    for (elapsed_ms, expected) in [(99, [0, 1]), (100, [1, 0])] {
-        let mut thread = Thread::with_clients(3);
-        thread.start_round(100, &[1, 2]);
-        assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
-        thread.work_for(elapsed_ms);
-        thread.scheduler.schedule_input(0, thread.now);
-        assert_eq!(thread.serve_all(), expected);
-    }
+fn reaction_to_a_round_precedes_the_next() {
+    let mut thread = Thread::with_clients(3);
+    thread.start_round(0, &[0]);
+    thread.serve_turn(TurnReport::default());
+    thread.work_for(333);
+    thread.start_round(100, &[1, 2]);
+    assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
+    thread.work_for(200);
+    thread.scheduler.schedule_input(0, thread.now);
+    assert_eq!(thread.serve_all(), [0, 1]);
 }
 
 #[test]

@@ -107,17 +107,17 @@ impl Scheduler {
         let (lane, index) = match late_clients.clone().find(has_credit) {
             Some(late_client) => late_client,
             None => {
-                self.start_due_rounds(now);
                 if let Some((index, kind)) = self.select_by_priority(now) {
                     return Some(self.start_turn(index, kind, now));
                 }
                 late_clients.next()?
             }
         };
-        let can_clients_move = self.can_clients_move();
+        let (can_clients_move, rank) = (self.can_clients_move(), self.get_rank(index, now));
         let client = &mut self.clients[index];
         if client.is_admitted() && now >= client.get_late_time() {
             let was_late = std::mem::replace(&mut client.was_late, true);
+            client.has_been_late |= !self.protection.is_protected(rank);
             let can_move = can_clients_move && !client.has_stayed(now);
             if client.is_established(now) {
                 self.record_late_turn(now);
@@ -156,7 +156,11 @@ impl Scheduler {
 
         let client = &self.clients[index];
         let member = client.to_member(now);
-        let is_refusal = turn.lane.is_some() && self.peek_next_index().is_some();
+        let has_backlog = self.peek_next_index().is_some();
+        if !has_backlog && self.peek_priority_bulk(now).is_none() {
+            self.protection.clear_backlog();
+        }
+        let is_refusal = turn.lane.is_some() && has_backlog;
         let activity = match member {
             Some(member) if member.is_established => Activity::Established,
             None if is_refusal => Activity::Refusal,
@@ -184,12 +188,9 @@ impl Scheduler {
 
     /// Returns the connection that is likely to get the next turn.
     pub fn peek_next_index(&self) -> Option<usize> {
-        self.peek_next_client().map(|(_, index)| index)
-    }
-
-    /// Returns its rank too.
-    pub(super) fn peek_next_client(&self) -> Option<(Instant, usize)> {
-        (self.queues.peek_first(Class::Due)).or_else(|| self.queues.peek_first(Class::Early))
+        let first = self.queues.peek_first(Class::Due);
+        let (_, index) = first.or_else(|| self.queues.peek_first(Class::Unprotected))?;
+        Some(index)
     }
 
     fn start_turn(&mut self, index: usize, kind: TurnKind, now: Instant) -> Turn {
@@ -199,7 +200,7 @@ impl Scheduler {
             TurnKind::Normal if std::mem::take(&mut client.is_bulk_due) => TurnKind::DueBulk,
             kind => kind,
         };
-        if matches!(class, Some(Class::Due | Class::Early)) {
+        if matches!(class, Some(Class::Due | Class::Unprotected)) {
             self.meter.record_wait(now - client.ready_time);
         }
         if client.defers_input && input_deadline.is_some() {
@@ -329,6 +330,12 @@ impl Scheduler {
             .then_some(index)
     }
 
+    /// In a shortage, returns the first protected connection with bulk output.
+    fn peek_protected_bulk(&self) -> Option<usize> {
+        let (rank, index) = self.bulk_queue.peek_first()?;
+        (self.protection.has_shortage() && self.protection.is_protected(rank)).then_some(index)
+    }
+
     fn select_by_priority(&self, now: Instant) -> Option<(usize, TurnKind)> {
         let peek = |class| self.queues.peek_first(class).map(|(_, index)| index);
         if self.link.get_resume_time(now).is_some() {
@@ -348,9 +355,15 @@ impl Scheduler {
             .or_else(|| self.select_arrival(now).filter(|_| !is_bulk_urgent()))
             .filter(|_| self.is_ahead_of_pace(now))
             .or_else(|| peek(Class::Due))
-            .or_else(|| peek(Class::Startup))
-            .or_else(|| peek(Class::Early))
             .map(to_normal_turn)
+            .or_else(|| {
+                self.peek_protected_bulk()
+                    .filter(|_| is_bulk_urgent())
+                    .map(to_bulk_turn)
+            })
+            .or_else(|| {
+                (peek(Class::Unprotected).or_else(|| peek(Class::Startup))).map(to_normal_turn)
+            })
             .or_else(|| self.peek_priority_bulk(now).map(to_bulk_turn))
             .or_else(|| self.select_arrival(now).map(to_normal_turn))
             .or_else(|| peek(Class::Deferred).map(to_normal_turn))

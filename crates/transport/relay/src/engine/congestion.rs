@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use livetier_wire::Priority;
+
 use super::{Environment, job_table::JobTable, upstreams::Upstreams};
 
 /// A live part is late this long after its record, plus a round trip to the origins. An upstream that
@@ -17,7 +19,10 @@ pub(super) fn update_rewind_pause(
     environment: &mut Environment,
 ) {
     let now = environment.now;
-    let is_congested = jobs.get_oldest_live_due_time().is_some_and(|due_at| {
+    // A job that was raised to live priority keeps its earlier fetch, which a pause would delay further.
+    let oldest_job = (jobs.iter_due_jobs())
+        .find(|job| (job.attempts.iter()).all(|attempt| attempt.priority == Priority::Live));
+    let is_congested = oldest_job.and_then(|job| job.due_at).is_some_and(|due_at| {
         upstreams.iter_ranked().any(|(_, upstream)| {
             let round_trip =
                 upstream.min_round_trip.unwrap_or_default() + upstream.get_origin_round_trip();

@@ -4,10 +4,10 @@
 //! a cluster, only a higher sequence is accepted. The cluster changes only on the evidence of a
 //! probe, which a cluster without a quorum cannot answer.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use livetier_timeline::{Record, Timeline};
-use livetier_wire::{ClusterId, Cursor, FeedMessage};
+use livetier_timeline::{ApplyError, Epoch, Record, Timeline};
+use livetier_wire::{ClusterId, Cursor, Selection};
 
 use super::{Environment, upstream::MAX_PENDING_PROBES};
 use crate::{Confirmation, Event};
@@ -31,13 +31,14 @@ pub(super) struct Follower {
 
 pub(super) enum FeedOutcome {
     Ignored,
-    /// The records begin after the timeline's end.
+    /// The feed does not continue the timeline, but a new one from the same upstream will.
     Discontiguous,
     /// A record does not follow from the timeline.
     Invalid,
     Applied {
         last_sequence: u64,
         records: Vec<Record>,
+        loaded_streams: Vec<Epoch>,
     },
     Replaced {
         cursor: Cursor,
@@ -64,21 +65,6 @@ impl Follower {
 
     pub(super) fn get_feed_cursor(&self) -> Option<Cursor> {
         self.cursor.filter(|_| !self.needs_tail)
-    }
-
-    pub(super) fn apply_message(
-        &mut self,
-        message: FeedMessage,
-        environment: &Environment,
-    ) -> FeedOutcome {
-        match message {
-            FeedMessage::Tail { cluster, timeline } => {
-                self.apply_tail(cluster, *timeline, environment)
-            }
-            FeedMessage::Records { after, records } => {
-                self.apply_records(after, records, environment)
-            }
-        }
     }
 
     pub(super) fn handle_answer(&mut self, answer: Confirmation, is_direct: bool) -> AnswerOutcome {
@@ -129,7 +115,7 @@ impl Follower {
         }
     }
 
-    fn apply_tail(
+    pub(super) fn apply_tail(
         &mut self,
         cluster: ClusterId,
         mut timeline: Timeline,
@@ -168,7 +154,7 @@ impl Follower {
         }
     }
 
-    fn apply_records(
+    pub(super) fn apply_records(
         &mut self,
         after: Cursor,
         mut records: Vec<Record>,
@@ -201,20 +187,85 @@ impl Follower {
         }
         drop(guard);
         if let Err(error) = result {
-            tracing::error!(%error, sequence = cursor.sequence + 1, "a record does not apply; requesting a tail");
-            self.needs_tail = true;
-            return FeedOutcome::Invalid;
+            return self.request_tail(error);
         }
-        if environment.policy.has_followers() {
-            environment
-                .shared
-                .backlog
-                .append_records(cursor.sequence, &records);
+        (environment.shared.backlog).append_records(cursor.sequence, &records);
+        FeedOutcome::Applied {
+            last_sequence: cursor.sequence,
+            records,
+            loaded_streams: Vec::new(),
+        }
+    }
+
+    /// `selection` must have the records of every loaded stream. Its streams are loaded if they are `missing`.
+    pub(super) fn apply_selection(
+        &mut self,
+        mut selection: Selection,
+        missing: &BTreeSet<Epoch>,
+        environment: &Environment,
+    ) -> FeedOutcome {
+        let Some(cursor) = (self.cursor.as_mut())
+            .filter(|cursor| cursor.cluster == selection.after.cluster && !self.needs_tail)
+        else {
+            return FeedOutcome::Ignored;
+        };
+        (selection.streams).retain(|stream| missing.contains(&stream.epoch));
+        let has_streams = !selection.streams.is_empty();
+        if cursor.sequence < selection.after.sequence
+            || (has_streams && cursor.sequence > selection.end_sequence)
+        {
+            return FeedOutcome::Discontiguous;
+        }
+        if cursor.sequence >= selection.end_sequence && !has_streams {
+            return FeedOutcome::Ignored;
+        }
+        let shared = &environment.shared;
+        let mut guard = shared.timeline.write();
+        let Some((_, timeline)) = guard.as_mut() else {
+            return FeedOutcome::Ignored;
+        };
+        let mut records = Vec::new();
+        for (sequence, record) in selection.records {
+            if sequence > timeline.sequence() {
+                timeline.skip_to(sequence - 1);
+                match timeline.apply_selected_record(&record) {
+                    Ok(is_applied) => records.extend(is_applied.then_some(record)),
+                    Err(error) => {
+                        cursor.sequence = timeline.sequence();
+                        return self.request_tail(error);
+                    }
+                }
+            }
+        }
+        timeline.skip_to(selection.end_sequence);
+        cursor.sequence = timeline.sequence();
+        if let Some((key, _)) = records.iter().rev().find_map(Record::as_part) {
+            *shared.newest_key.lock() = Some(key);
+        }
+        let loaded_streams = selection
+            .streams
+            .iter()
+            .map(|stream| stream.epoch)
+            .collect();
+        for stream in selection.streams {
+            // A viewer is waiting, so the parts so far are listed before they are held.
+            for (id, track) in stream.iter_media_tracks() {
+                (shared.cache.lock()).set_held_end((stream.epoch, id), track.part_indices().end);
+            }
+            timeline.load_stream(stream);
         }
         FeedOutcome::Applied {
             last_sequence: cursor.sequence,
             records,
+            loaded_streams,
         }
+    }
+
+    fn request_tail(&mut self, error: ApplyError) -> FeedOutcome {
+        let sequence = self.cursor.map(|cursor| cursor.sequence + 1);
+        tracing::error!(%error, sequence, "a record does not apply; requesting a tail");
+        self.needs_tail = true;
+        FeedOutcome::Invalid
     }
 }
 

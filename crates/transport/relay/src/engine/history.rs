@@ -57,6 +57,11 @@ impl HistoryLoader {
         self.is_own_link_slow = false;
     }
 
+    /// Loading begins at once, because a viewer may be waiting for a rewind playlist.
+    pub(super) fn mark_stream_added(&mut self) {
+        (self.is_incomplete, self.is_scan_due) = (true, true);
+    }
+
     pub(super) fn schedule_scan(&mut self) {
         self.is_scan_due = self.is_incomplete;
         self.upstream_rank += usize::from(std::mem::take(&mut self.has_failure));
@@ -230,7 +235,7 @@ impl PendingPage {
     }
 }
 
-fn iter_track_keys(stream: &Stream) -> impl Iterator<Item = TrackKey> {
+pub(super) fn iter_track_keys(stream: &Stream) -> impl Iterator<Item = TrackKey> {
     let tracks = stream.definition.track_ids();
     tracks.map(|track| (stream.epoch, track))
 }

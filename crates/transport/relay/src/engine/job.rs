@@ -98,13 +98,14 @@ impl Checkpoint {
 }
 
 impl Job {
+    /// A job is boxed because it leaves and enters its table at every input.
     pub(super) fn new(
         fill: Arc<Fill>,
         priority: Priority,
         may_use_peers: bool,
         now: Instant,
-    ) -> Self {
-        Self {
+    ) -> Box<Self> {
+        Box::new(Self {
             fill,
             priority,
             header: None,
@@ -113,7 +114,7 @@ impl Job {
             due_at: None,
             last_progress_at: now,
             check_at: None,
-            attempts: Vec::new(),
+            attempts: Vec::with_capacity(1),
             tried_upstreams: Vec::new(),
             slow_upstreams: Vec::new(),
             hedge_count: 0,
@@ -124,7 +125,7 @@ impl Job {
             is_lost: false,
             is_progressing: false,
             has_redundant_bytes: false,
-        }
+        })
     }
 
     /// Starts the timeouts, unless they run already.

@@ -14,7 +14,7 @@ use super::{AttemptId, job::Job};
 
 #[derive(Default)]
 pub(super) struct JobTable {
-    jobs: BTreeMap<PartKey, Job>,
+    jobs: BTreeMap<PartKey, Box<Job>>,
     /// The `check_at` of every job.
     timers: BTreeSet<(Instant, PartKey)>,
     /// The `due_at` of every live job that has one.
@@ -24,10 +24,6 @@ pub(super) struct JobTable {
 impl JobTable {
     pub(super) fn get_next_timer(&self) -> Option<(Instant, PartKey)> {
         self.timers.first().copied()
-    }
-
-    pub(super) fn get_oldest_live_due_time(&self) -> Option<Instant> {
-        Some(self.live_due_times.first()?.0)
     }
 
     pub(super) fn iter_keys(
@@ -42,15 +38,15 @@ impl JobTable {
     }
 
     pub(super) fn get_job(&self, key: PartKey) -> Option<&Job> {
-        self.jobs.get(&key)
+        self.jobs.get(&key).map(Box::as_ref)
     }
 
-    /// Iterates over the live jobs whose parts are committed.
+    /// Iterates over the live jobs whose parts are committed, in the order of `due_at`.
     pub(super) fn iter_due_jobs(&self) -> impl Iterator<Item = &Job> {
-        (self.live_due_times.iter()).filter_map(|(_, key)| self.jobs.get(key))
+        (self.live_due_times.iter()).filter_map(|(_, key)| self.get_job(*key))
     }
 
-    pub(super) fn insert_job(&mut self, job: Job) {
+    pub(super) fn insert_job(&mut self, job: Box<Job>) {
         let key = job.fill.key();
         self.timers
             .extend(job.check_at.map(|instant| (instant, key)));
@@ -59,7 +55,7 @@ impl JobTable {
         self.jobs.insert(key, job);
     }
 
-    pub(super) fn take_job(&mut self, key: PartKey) -> Option<Job> {
+    pub(super) fn take_job(&mut self, key: PartKey) -> Option<Box<Job>> {
         let job = self.jobs.remove(&key)?;
         if let Some(instant) = job.check_at {
             self.timers.remove(&(instant, key));
@@ -70,11 +66,12 @@ impl JobTable {
         Some(job)
     }
 
+    #[expect(clippy::vec_box, reason = "most of the jobs return to the table")]
     pub(super) fn take_jobs(
         &mut self,
         range: impl RangeBounds<PartKey>,
         predicate: impl Fn(&Job) -> bool,
-    ) -> Vec<Job> {
+    ) -> Vec<Box<Job>> {
         let keys: Vec<_> = self
             .jobs
             .range(range)
@@ -87,7 +84,7 @@ impl JobTable {
     }
 
     /// Takes the job of an open attempt, with the attempt's index.
-    pub(super) fn take_attempt(&mut self, id: AttemptId) -> Option<(Job, usize)> {
+    pub(super) fn take_attempt(&mut self, id: AttemptId) -> Option<(Box<Job>, usize)> {
         let index = self
             .jobs
             .get(&id.key)?

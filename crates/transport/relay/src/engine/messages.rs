@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use livetier_timeline::{Epoch, PartKey, Segment, TrackId};
 use livetier_wire::{
-    Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, LoadEntry, LoadReport,
-    PartHeader, Priority, Probe, ProbeAnswer,
+    FeedMessage, FeedRequest, FetchError, FetchRequest, HistoryRequest, LoadReport, PartHeader,
+    Priority, Probe, ProbeAnswer,
 };
 
 use crate::{Event, Fill, Requester};
@@ -112,7 +112,7 @@ pub enum Action {
     SetReconnecting(UpstreamId, bool),
     SendProbe(UpstreamId, Probe),
     /// Replaces any open feed of the upstream.
-    OpenFeed(UpstreamId, Option<Cursor>),
+    OpenFeed(UpstreamId, FeedRequest),
     CloseFeed(UpstreamId),
     FetchHistory(UpstreamId, HistoryRequest),
     /// Ends the fetches of the page from all upstreams.
@@ -124,5 +124,4 @@ pub enum Action {
     ReadDisk(PartKey, PartHeader, Priority),
     WriteDisk(PartHeader, Bytes),
     Emit(Event),
-    PublishLoadTable(Vec<LoadEntry>),
 }

@@ -6,6 +6,7 @@
 mod burst;
 mod congestion;
 mod estimator;
+mod feeds;
 mod flows;
 mod follower;
 mod hedging;
@@ -19,6 +20,7 @@ mod prefetch;
 mod ranges;
 mod retry_budget;
 mod selection;
+mod subscriber;
 mod throttle;
 mod transfers;
 mod upstream;
@@ -31,6 +33,7 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
+use livetier_timeline::PartLookup;
 use livetier_wire::{ClusterId, Priority};
 
 pub use self::messages::{Action, AttemptId, Input, RelayRole, UpstreamId, UpstreamSpec};
@@ -38,11 +41,13 @@ pub(crate) use self::messages::{LIVE_CONNECTION_COUNT, select_live_connection};
 pub(crate) use self::transfers::IDLE_TIMEOUT;
 use self::{
     estimator::CHECK_INTERVAL,
-    follower::{FeedOutcome, Follower},
+    follower::Follower,
     history::HistoryLoader,
     policy::{Policy, select_policy},
     prefetch::Prefetcher,
     ranges::RangeProgress,
+    selection::StreamSelection,
+    subscriber::Subscriber,
     throttle::RewindThrottle,
     transfers::Transfers,
     upstreams::Upstreams,
@@ -66,6 +71,8 @@ pub struct Engine {
     environment: Environment,
     upstreams: Upstreams,
     follower: Follower,
+    selection: StreamSelection,
+    subscriber: Subscriber,
     history: HistoryLoader,
     transfers: Transfers,
     prefetcher: Prefetcher,
@@ -113,6 +120,8 @@ impl Engine {
             },
             upstreams: Upstreams::new(now),
             follower: Follower::default(),
+            selection: StreamSelection::default(),
+            subscriber: Subscriber::default(),
             history: HistoryLoader::default(),
             transfers: Transfers::default(),
             prefetcher: Prefetcher::default(),
@@ -145,10 +154,7 @@ impl Engine {
             Input::LiveBytesRead(id, byte_count) => {
                 upstreams.record_read_bytes(id, byte_count, now)
             }
-            Input::FeedReceived(id, message) => {
-                let outcome = self.follower.apply_message(message, environment);
-                self.handle_feed_outcome(id, outcome);
-            }
+            Input::FeedReceived(id, message) => self.handle_feed_message(id, message),
             Input::ProbeAnswered(id, answer) => {
                 upstreams.handle_answer(id, answer, &mut self.follower, environment)
             }
@@ -172,13 +178,24 @@ impl Engine {
                 requester,
             } => {
                 if priority == Priority::Rewind && !environment.policy.has_followers() {
-                    fills = environment.throttle.filter_request(fills, upstreams, now);
+                    let length = environment.shared.read_timeline(|_, timeline| {
+                        match timeline.find_part(fills.first()?.key())? {
+                            PartLookup::Found { part, .. } => Some(part.length),
+                            _ => None,
+                        }
+                    });
+                    fills = (environment.throttle).filter_request(
+                        fills,
+                        length.flatten(),
+                        upstreams,
+                        now,
+                    );
                 }
                 for fill in fills {
                     transfers.handle_request(fill, priority, requester, upstreams, environment);
                 }
             }
-            Input::StreamRequested(epoch) => self.prefetcher.handle_stream_request(epoch, now),
+            Input::StreamRequested(epoch) => self.selection.record_request(epoch, now),
             Input::ProbeRequested => upstreams.request_urgent_probe(),
             Input::LoadReported(report) => upstreams.set_load_report(report),
             Input::CacheEvicted => {
@@ -192,6 +209,7 @@ impl Engine {
     pub fn advance_to(&mut self, now: Instant) {
         self.environment.now = now;
         self.follower.confirm_applied_answers(&mut self.environment);
+        self.apply_selection_changes();
         self.resumes_at = match self.resumes_at {
             None => (now > self.next_deadline + MAX_TIMER_LATENESS).then(|| now + CHECK_INTERVAL),
             Some(resumes_at) => (now < resumes_at).then_some(resumes_at),
@@ -218,6 +236,7 @@ impl Engine {
                 self.is_warm,
                 is_fresh,
                 self.follower.get_feed_cursor(),
+                &self.subscriber,
                 environment,
             );
             transfers.handle_timeouts(upstreams, environment);
@@ -227,13 +246,14 @@ impl Engine {
         if now >= self.next_tick_at {
             self.handle_tick();
         }
-        self.prefetcher
-            .update_tracks(&mut self.transfers, &self.upstreams, &mut self.environment);
-        self.history.request_pages(
-            self.prefetcher.selection(),
+        self.prefetcher.update_tracks(
+            &self.selection,
+            &mut self.transfers,
             &self.upstreams,
             &mut self.environment,
         );
+        self.history
+            .request_pages(&self.selection, &self.upstreams, &mut self.environment);
         self.is_warm = self.is_warm || (is_fresh && self.prefetcher.has_backfill_ended(now));
         let timeouts = [
             self.upstreams.get_next_deadline(now),
@@ -299,45 +319,9 @@ impl Engine {
             let prefetcher = &self.prefetcher;
             self.transfers
                 .cancel_unread_jobs(|key| prefetcher.contains_key(key), &mut self.environment);
-            self.prefetcher.sweep_tracks(&self.environment);
+            self.prefetcher.sweep_tracks();
+            self.sweep_selection();
             self.history.schedule_scan();
-        }
-    }
-
-    fn handle_feed_outcome(&mut self, id: UpstreamId, outcome: FeedOutcome) {
-        match outcome {
-            FeedOutcome::Ignored => {}
-            FeedOutcome::Discontiguous => {
-                self.upstreams.reopen_feeds(Some(id), &mut self.environment)
-            }
-            FeedOutcome::Invalid => self.upstreams.reopen_feeds(None, &mut self.environment),
-            FeedOutcome::Applied {
-                last_sequence,
-                records,
-            } => {
-                records
-                    .iter()
-                    .for_each(|record| self.prefetcher.mark_changed(record, &self.environment));
-                self.environment.emit_event(Event::RecordsApplied {
-                    last_sequence,
-                    records,
-                });
-            }
-            FeedOutcome::Replaced {
-                cursor,
-                is_new_cluster,
-            } => {
-                self.environment.cluster = Some(cursor.cluster);
-                if is_new_cluster {
-                    self.transfers.abort_all_jobs(&mut self.environment);
-                    self.prefetcher
-                        .remove_all_tracks(&mut self.transfers, &mut self.environment);
-                }
-                self.prefetcher.mark_all_changed(&self.environment);
-                self.history.mark_incomplete(&mut self.environment);
-                self.environment
-                    .emit_event(Event::TimelineReplaced { cursor });
-            }
         }
     }
 }

@@ -1,9 +1,8 @@
 //! Keeps the live tail of each selected stream in memory, and a held fetch open for each next part.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     time::{Duration, Instant},
 };
 
@@ -13,8 +12,8 @@ use livetier_timeline::{
 use livetier_wire::{PartHeader, Priority};
 
 use super::{
-    Environment, burst::BurstDetector, selection::StreamSelection, transfers::Transfers,
-    upstreams::Upstreams,
+    Environment, burst::BurstDetector, history::iter_track_keys, selection::StreamSelection,
+    transfers::Transfers, upstreams::Upstreams,
 };
 use crate::{
     Event,
@@ -35,7 +34,6 @@ const FAILED_TAIL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
-    selection: StreamSelection,
     tracks: BTreeMap<TrackKey, TrackState>,
     changed_tracks: BTreeSet<TrackKey>,
     /// Tracks in a burst or with a failed fill. They are updated at the next sweep.
@@ -46,6 +44,9 @@ pub(super) struct Prefetcher {
 struct TrackState {
     /// The live tail and the held fetches after it.
     indices: Range<u64>,
+    /// A shield lets these fetches finish. Cancelling one that is held at an origin could race with its
+    /// bytes, and the part would then be fetched twice.
+    last_selected_indices: Range<u64>,
     /// The live tail was complete after prefetching last began.
     is_backfilled: bool,
     /// When a fill of the live tail first failed.
@@ -69,23 +70,10 @@ struct Candidate {
 }
 
 impl Prefetcher {
-    pub(super) fn selection(&self) -> &StreamSelection {
-        &self.selection
-    }
-
-    pub(super) fn handle_stream_request(&mut self, epoch: Epoch, now: Instant) {
-        if self.selection.record_request(epoch, now) {
-            self.mark_stream_changed(epoch);
-        }
-    }
-
-    pub(super) fn mark_changed(&mut self, record: &Record, environment: &Environment) {
+    pub(super) fn mark_changed(&mut self, record: &Record) {
         match record {
             Record::TrackChanged { epoch, track, .. } => {
                 self.changed_tracks.insert((*epoch, *track));
-                if self.selection.record_publication(*epoch, environment) {
-                    self.mark_stream_changed(*epoch);
-                }
             }
             Record::StreamCreated {
                 epoch, definition, ..
@@ -93,12 +81,10 @@ impl Prefetcher {
             | Record::DefinitionChanged {
                 epoch, definition, ..
             } => {
-                self.selection.record_publication(*epoch, environment);
                 self.changed_tracks
                     .extend(definition.track_ids().map(|track| (*epoch, track)));
             }
             Record::StreamEnded { epoch } | Record::StreamDeleted { epoch } => {
-                self.selection.remove_stream(*epoch);
                 self.mark_stream_changed(*epoch);
             }
             Record::SteeringChanged(_)
@@ -110,28 +96,43 @@ impl Prefetcher {
     pub(super) fn mark_all_changed(&mut self, environment: &Environment) {
         self.changed_tracks.extend(self.tracks.keys());
         environment.shared.read_timeline(|_, timeline| {
-            let mut streams = Vec::from_iter(timeline.streams());
-            streams.sort_by_cached_key(|stream| Reverse(find_end_date_us(stream)));
-            for stream in streams {
-                if !stream.ended {
-                    self.selection.offer_stream(stream.epoch, environment.now);
-                }
-                self.changed_tracks.extend(
-                    stream
-                        .definition
-                        .track_ids()
-                        .map(|track| (stream.epoch, track)),
-                );
-            }
+            self.changed_tracks
+                .extend(timeline.streams().flat_map(iter_track_keys))
         });
     }
 
-    /// Retries the deferred tracks, and stops prefetching the streams that have become idle.
-    pub(super) fn sweep_tracks(&mut self, environment: &Environment) {
-        self.changed_tracks.append(&mut self.deferred_tracks);
-        for epoch in self.selection.remove_idle_streams(environment) {
-            self.mark_stream_changed(epoch);
+    pub(super) fn mark_stream_changed(&mut self, epoch: Epoch) {
+        let tracks = self.tracks.range(build_track_range(epoch));
+        self.changed_tracks.extend(tracks.map(|(key, _)| *key));
+    }
+
+    /// Handles a stream that was loaded or unloaded. An unloaded one is removed at once, because it
+    /// could be loaded again before the next update.
+    pub(super) fn reset_stream(
+        &mut self,
+        epoch: Epoch,
+        transfers: &mut Transfers,
+        environment: &mut Environment,
+    ) {
+        let keys = Vec::from_iter(
+            self.tracks
+                .range(build_track_range(epoch))
+                .map(|(key, _)| *key),
+        );
+        for key in keys {
+            transfers.abort_track_jobs(key, environment);
+            self.remove_track(key, transfers, environment);
         }
+        environment.shared.read_timeline(|_, timeline| {
+            let stream = timeline.get_stream(epoch);
+            self.changed_tracks
+                .extend(stream.into_iter().flat_map(iter_track_keys));
+        });
+    }
+
+    /// Retries the deferred tracks.
+    pub(super) fn sweep_tracks(&mut self) {
+        self.changed_tracks.append(&mut self.deferred_tracks);
     }
 
     /// After an eviction, fetches each track's newest part again. Requests and time refill the rest.
@@ -167,7 +168,10 @@ impl Prefetcher {
     pub(super) fn contains_key(&self, key: PartKey) -> bool {
         self.tracks
             .get(&(key.epoch, key.track))
-            .is_some_and(|state| state.indices.contains(&key.index))
+            .is_some_and(|state| {
+                state.indices.contains(&key.index)
+                    || state.last_selected_indices.contains(&key.index)
+            })
     }
 
     /// Whether the live tail of every track is held, or cannot be fetched.
@@ -183,6 +187,7 @@ impl Prefetcher {
     /// Updates every track whose records or fills have changed.
     pub(super) fn update_tracks(
         &mut self,
+        selection: &StreamSelection,
         transfers: &mut Transfers,
         upstreams: &Upstreams,
         environment: &mut Environment,
@@ -217,6 +222,9 @@ impl Prefetcher {
                     .get_stream(key.0)
                     .zip(timeline.get_track(key.0, key.1))
                 else {
+                    if timeline.is_unloaded(key.0) {
+                        transfers.abort_track_jobs(key, environment);
+                    }
                     self.remove_track(key, transfers, environment);
                     continue;
                 };
@@ -226,7 +234,10 @@ impl Prefetcher {
                 }
                 transfers.apply_track(key, track, stream.ended, upstreams, environment);
                 let state = self.tracks.entry(key).or_default();
-                let is_selected = self.selection.contains_stream(stream.epoch);
+                let is_selected = selection.contains_stream(stream.epoch);
+                if !is_selected && !state.is_suspended && environment.policy.has_followers() {
+                    state.last_selected_indices = state.indices.clone();
+                }
                 state.update_indices(stream, track, is_selected, round_trip, environment.now);
                 if state.burst.is_bursting() {
                     self.deferred_tracks.insert(key);
@@ -259,13 +270,6 @@ impl Prefetcher {
         }
     }
 
-    fn mark_stream_changed(&mut self, epoch: Epoch) {
-        let tracks = self
-            .tracks
-            .range((epoch, TrackId(0))..=(epoch, TrackId(u8::MAX)));
-        self.changed_tracks.extend(tracks.map(|(key, _)| *key));
-    }
-
     fn remove_track(
         &mut self,
         key: TrackKey,
@@ -273,7 +277,6 @@ impl Prefetcher {
         environment: &mut Environment,
     ) {
         self.tracks.remove(&key);
-        self.selection.remove_stream(key.0);
         transfers.remove_parts(key, 0..u64::MAX, environment);
         environment.shared.cache.lock().remove_track(key);
     }
@@ -405,13 +408,8 @@ impl TrackState {
     }
 }
 
-/// Returns the program date at which the newest media of `stream` ends.
-fn find_end_date_us(stream: &Stream) -> Option<i64> {
-    let segments = stream
-        .tracks
-        .iter()
-        .filter_map(|track| track.segments().back());
-    segments.map(|segment| segment.end_date_us()).max()
+fn build_track_range(epoch: Epoch) -> RangeInclusive<TrackKey> {
+    (epoch, TrackId(0))..=(epoch, TrackId(u8::MAX))
 }
 
 /// The live tail is what a joining player loads: back to an independent part that is not the

@@ -1,4 +1,4 @@
-//! Selects the streams that a node prefetches. Parts of other streams are fetched on request.
+//! Selects the streams that a node prefetches, and that an edge loads.
 
 use std::{
     collections::BTreeMap,
@@ -7,63 +7,85 @@ use std::{
 
 use livetier_timeline::Epoch;
 
-use super::Environment;
-
-/// An edge stops prefetching a stream this long after the last request for it.
+/// A stream stays selected for this long after it was last requested or was the standby.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Unrequested streams fill an edge's selection up to this count, which keeps a standby edge warm
-/// at a bounded cost.
-const MIN_STREAM_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct StreamSelection {
-    /// The selected streams, each with the time of its last request or renewal.
-    renewal_times: BTreeMap<Epoch, Instant>,
+    renewals: BTreeMap<Epoch, Renewal>,
+    /// The streams that were added, removed, or have begun or ceased to be watched.
+    changed_streams: Vec<Epoch>,
+}
+
+struct Renewal {
+    selected_until: Instant,
+    /// `None` for a stream that is only the standby.
+    watched_until: Option<Instant>,
 }
 
 impl StreamSelection {
     pub(super) fn contains_stream(&self, epoch: Epoch) -> bool {
-        self.renewal_times.contains_key(&epoch)
+        self.renewals.contains_key(&epoch)
+    }
+
+    pub(super) fn is_watched(&self, epoch: Epoch) -> bool {
+        (self.renewals.get(&epoch)).is_some_and(|renewal| renewal.watched_until.is_some())
     }
 
     pub(super) fn iter_streams(&self) -> impl Iterator<Item = Epoch> {
-        self.renewal_times.keys().copied()
+        self.renewals.keys().copied()
     }
 
-    /// Returns whether `epoch` is newly selected.
-    pub(super) fn record_request(&mut self, epoch: Epoch, now: Instant) -> bool {
-        self.renewal_times.insert(epoch, now).is_none()
+    pub(super) fn take_changed_streams(&mut self) -> Vec<Epoch> {
+        std::mem::take(&mut self.changed_streams)
     }
 
-    /// Handles a new record of `epoch`, and returns whether it is newly selected. A shield selects
-    /// every stream that is being published, so that an edge's first request for it is a hit.
-    pub(super) fn record_publication(&mut self, epoch: Epoch, environment: &Environment) -> bool {
-        match environment.policy.has_followers() {
-            true => self.record_request(epoch, environment.now),
-            false => self.offer_stream(epoch, environment.now),
+    /// Handles a request for `epoch` by a viewer, or at a shield by an edge that has one.
+    pub(super) fn record_request(&mut self, epoch: Epoch, now: Instant) {
+        self.changed_streams
+            .extend((!self.is_watched(epoch)).then_some(epoch));
+        let renewal = Renewal {
+            selected_until: now + IDLE_TIMEOUT,
+            watched_until: Some(now + IDLE_TIMEOUT),
+        };
+        self.renewals.insert(epoch, renewal);
+    }
+
+    /// Selects `epoch` unless a stream is watched. So a standby node is warm at the cost of one stream.
+    pub(super) fn offer_standby(&mut self, epoch: Epoch, now: Instant) {
+        if (self.renewals.values()).all(|renewal| renewal.watched_until.is_none()) {
+            self.retain_stream(epoch, now);
         }
     }
 
-    /// Selects `epoch` if that keeps the count within [`MIN_STREAM_COUNT`]. Returns whether it is
-    /// newly selected.
-    pub(super) fn offer_stream(&mut self, epoch: Epoch, now: Instant) -> bool {
-        let other_count = self.renewal_times.len() - usize::from(self.contains_stream(epoch));
-        other_count < MIN_STREAM_COUNT && self.record_request(epoch, now)
+    /// Selects `epoch` for the next [`IDLE_TIMEOUT`], without making it watched.
+    pub(super) fn retain_stream(&mut self, epoch: Epoch, now: Instant) {
+        let renewal = self.renewals.entry(epoch).or_insert_with(|| {
+            self.changed_streams.push(epoch);
+            Renewal {
+                selected_until: now,
+                watched_until: None,
+            }
+        });
+        renewal.selected_until = now + IDLE_TIMEOUT;
     }
 
     pub(super) fn remove_stream(&mut self, epoch: Epoch) {
-        self.renewal_times.remove(&epoch);
+        self.changed_streams
+            .extend(self.renewals.remove(&epoch).map(|_| epoch));
     }
 
-    /// A shield keeps its streams: cancelling a fetch that is held at an origin could race with
-    /// its bytes, and the part would then be fetched twice.
-    pub(super) fn remove_idle_streams(&mut self, environment: &Environment) -> Vec<Epoch> {
-        if environment.policy.has_followers() {
-            return Vec::new();
+    /// Removes the idle streams. `standby` is offered first, so it stays after its last viewer.
+    pub(super) fn remove_idle_streams(&mut self, standby: Option<Epoch>, now: Instant) {
+        for (&epoch, renewal) in &mut self.renewals {
+            if renewal.watched_until.take_if(|time| now >= *time).is_some() {
+                self.changed_streams.push(epoch);
+            }
         }
-        self.renewal_times
-            .extract_if(.., |_, time| environment.now >= *time + IDLE_TIMEOUT)
-            .map(|(epoch, _)| epoch)
-            .collect()
+        if let Some(epoch) = standby {
+            self.offer_standby(epoch, now);
+        }
+        let idle = (self.renewals).extract_if(.., |_, renewal| now >= renewal.selected_until);
+        self.changed_streams.extend(idle.map(|(epoch, _)| epoch));
     }
 }

@@ -119,7 +119,7 @@ impl Transfers {
     pub(super) fn refuse_request(&mut self, fill: Arc<Fill>, environment: &mut Environment) {
         if fill.get_result().is_none() && self.jobs.get_job(fill.key()).is_none() {
             let job = Job::new(fill, Priority::Rewind, true, environment.now);
-            self.abort_job(job, FillError::Unavailable, environment);
+            self.abort_job(*job, FillError::Unavailable, environment);
         }
     }
 
@@ -159,7 +159,7 @@ impl Transfers {
     ) {
         let range = build_key_range(track, indices.clone());
         for job in self.jobs.take_jobs(range.clone(), |_| true) {
-            self.abort_job(job, FillError::Gone, environment);
+            self.abort_job(*job, FillError::Gone, environment);
         }
         self.obtained_parts
             .extract_if(range, |_, _| true)
@@ -167,10 +167,17 @@ impl Transfers {
         environment.shared.cache.lock().remove_parts(track, indices);
     }
 
+    /// Ends the fills of a track that is no longer loaded, with an error that a reader can retry.
+    pub(super) fn abort_track_jobs(&mut self, track: TrackKey, environment: &mut Environment) {
+        for job in (self.jobs).take_jobs(build_key_range(track, 0..u64::MAX), |_| true) {
+            self.abort_job(*job, FillError::Unavailable, environment);
+        }
+    }
+
     /// Ends every fill with an error that a reader can retry. Its part may exist in a new cluster.
     pub(super) fn abort_all_jobs(&mut self, environment: &mut Environment) {
         for job in self.jobs.take_jobs(.., |_| true) {
-            self.abort_job(job, FillError::Unavailable, environment);
+            self.abort_job(*job, FillError::Unavailable, environment);
         }
     }
 
@@ -223,14 +230,14 @@ impl Transfers {
         };
         if let Some(bytes) = bytes {
             job.fill.set_result(Ok((header, bytes)));
-            return self.finish_job(job, true, environment);
+            return self.finish_job(&mut job, true, environment);
         }
         job.is_reading_disk = false;
         job.is_lost = self.obtained_parts.contains_key(&key);
         if job.attempts.is_empty() {
             // For a peer, this shield may ask neither an origin again nor another peer.
             if job.is_lost && !job.may_use_peers {
-                return self.abort_job(job, FillError::Unavailable, environment);
+                return self.abort_job(*job, FillError::Unavailable, environment);
             }
             job.fill.set_waiting_for_peers(job.is_lost);
             job.last_progress_at = environment.now;
@@ -299,7 +306,7 @@ impl Transfers {
                     self.overtaken_fetches
                         .take_attempts(&mut job, upstreams, now);
                 }
-                self.finish_job(job, true, environment);
+                self.finish_job(&mut job, true, environment);
             }
             Some(Err(error)) => {
                 if let Some(upstream) = upstreams.get_mut(job.attempts[index].upstream) {
@@ -309,7 +316,7 @@ impl Transfers {
                         upstream.record_slow_fetch(IDLE_TIMEOUT, now);
                     }
                 }
-                self.abort_job(job, error, environment);
+                self.abort_job(*job, error, environment);
             }
         }
     }
@@ -376,7 +383,7 @@ impl Transfers {
             if is_progressing {
                 job.last_progress_at = now;
             } else if job.due_at.is_some() && now >= job.last_progress_at + idle_timeout {
-                self.abort_job(job, FillError::Unavailable, environment);
+                self.abort_job(*job, FillError::Unavailable, environment);
                 continue;
             } else if job.attempts.is_empty() && !job.is_reading_disk {
                 job.start_best_attempt(upstreams, environment);
@@ -387,7 +394,12 @@ impl Transfers {
         }
     }
 
-    fn start_job(&mut self, mut job: Job, upstreams: &Upstreams, environment: &mut Environment) {
+    fn start_job(
+        &mut self,
+        mut job: Box<Job>,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
         let (key, now) = (job.fill.key(), environment.now);
         job.header = self.obtained_parts.get(&key).copied();
         job.has_used_origin = job.header.is_some();
@@ -410,7 +422,13 @@ impl Transfers {
             false
         });
         if is_gone == Some(true) {
-            return self.abort_job(job, FillError::Gone, environment);
+            let error = match (environment.shared)
+                .read_timeline(|_, timeline| timeline.is_unloaded(key.epoch))
+            {
+                Some(true) => FillError::Unavailable,
+                _ => FillError::Gone,
+            };
+            return self.abort_job(*job, error, environment);
         }
         // Only a live part can be requested before it is committed.
         if job.priority != Priority::Live {
@@ -429,7 +447,7 @@ impl Transfers {
 
     fn fail_attempt(
         &mut self,
-        mut job: Job,
+        mut job: Box<Job>,
         index: usize,
         error: Option<FetchError>,
         upstreams: &mut Upstreams,
@@ -454,7 +472,7 @@ impl Transfers {
         let is_shed = matches!(error, Some(FetchError::Overloaded { .. }));
         match (error, upstream) {
             (Some(FetchError::Gone), _) => {
-                return self.abort_job(job, FillError::Gone, environment);
+                return self.abort_job(*job, FillError::Gone, environment);
             }
             (Some(FetchError::Unavailable { retry_after }), Some(upstream)) => {
                 upstream.refuses_until = environment.now + retry_after
@@ -484,7 +502,7 @@ impl Transfers {
                 && job.attempts.is_empty()
                 && (target.is_none() || !(is_miss || self.hedger.bulk_budget.try_acquire_retry()))
             {
-                return self.abort_job(job, FillError::Unavailable, environment);
+                return self.abort_job(*job, FillError::Unavailable, environment);
             }
             if let Some(target) = target {
                 environment.shared.metrics.retries.inc();
@@ -497,7 +515,7 @@ impl Transfers {
         self.store_job(job, upstreams, environment.now);
     }
 
-    fn abort_job(&mut self, job: Job, error: FillError, environment: &mut Environment) {
+    fn abort_job(&mut self, mut job: Job, error: FillError, environment: &mut Environment) {
         let (fill, metrics) = (job.fill.clone(), &environment.shared.metrics);
         metrics
             .failed_fills
@@ -506,11 +524,11 @@ impl Transfers {
             .corrupt_fills
             .inc_by((error == FillError::Corrupt).into());
         // A reader that retries after the error must find a new fill.
-        self.finish_job(job, false, environment);
+        self.finish_job(&mut job, false, environment);
         fill.set_result(Err(error));
     }
 
-    fn finish_job(&mut self, mut job: Job, is_complete: bool, environment: &mut Environment) {
+    fn finish_job(&mut self, job: &mut Job, is_complete: bool, environment: &mut Environment) {
         let (key, header) = (job.fill.key(), job.header.filter(|_| is_complete));
         job.close_attempts(environment);
         environment.shared.cache.lock().finish_fill(key, header);
@@ -519,14 +537,14 @@ impl Transfers {
                 .filter(|_| environment.policy.has_followers())
                 .map(|header| (key, header)),
         );
-        if is_complete && job.priority == Priority::Rewind {
-            environment.throttle.record_completed_part();
+        if let Some(header) = header.filter(|_| job.priority == Priority::Rewind) {
+            environment.throttle.record_completed_part(header.length);
         }
         self.finished_keys.push((key, job.priority, is_complete));
     }
 
     /// Stores `job` with the time of its next check.
-    fn store_job(&mut self, mut job: Job, upstreams: &Upstreams, now: Instant) {
+    fn store_job(&mut self, mut job: Box<Job>, upstreams: &Upstreams, now: Instant) {
         let latest = self.hedger.get_check_time(&job, upstreams, now);
         job.check_at = latest.map(|latest| job.check_at.unwrap_or(latest).min(latest));
         self.jobs.insert_job(job);

@@ -5,12 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use livetier_wire::{Cursor, LoadReport, Probe, ProbeAnswer, ProbeError};
+use livetier_wire::{Cursor, FeedRequest, LoadReport, Probe, ProbeAnswer, ProbeError};
 
 use super::{
     Action, Environment, MAX_CONFIRMATION_AGE, UpstreamId, UpstreamSpec,
     estimator::MARGIN,
     follower::{AnswerOutcome, Follower},
+    subscriber::Subscriber,
     upstream::{Health, Upstream},
 };
 use crate::{Confirmation, PathState};
@@ -18,6 +19,8 @@ use crate::{Confirmation, PathState};
 pub(super) const FOLLOWED_COUNT: usize = 2;
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(190);
+/// A shield withholds the load table for up to 3 s after its start or a pause.
+const MAX_TABLE_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct Upstreams {
     upstreams: BTreeMap<UpstreamId, Upstream>,
@@ -32,6 +35,8 @@ pub(super) struct Upstreams {
     /// See [`super::policy::Policy::list_further_feeds`].
     further_feeds: [Option<UpstreamId>; 2],
     load_report: Option<LoadReport>,
+    /// From then on, the second upstream is asked for the load table too.
+    table_due_at: Instant,
     /// The sum of [`Upstream::read_byte_count`], and the parts below live priority, which share the link.
     pub(super) read_byte_count: u64,
 }
@@ -49,6 +54,7 @@ impl Upstreams {
             follows_all_until: now,
             further_feeds: [None; 2],
             load_report: None,
+            table_due_at: now + MAX_TABLE_DELAY,
             read_byte_count: 0,
         }
     }
@@ -166,6 +172,9 @@ impl Upstreams {
             environment.now,
             Duration::from_micros(answer.held_us.into()),
         );
+        if answer.load_update.is_some() && self.ranking.first() == Some(&id) {
+            self.table_due_at = now + MAX_TABLE_DELAY;
+        }
         let Some(upstream) = self.get_mut(id) else {
             return;
         };
@@ -188,9 +197,6 @@ impl Upstreams {
         if outcome == Ok(AnswerOutcome::ClusterChanged) {
             self.reopen_feeds(None, environment);
         }
-        environment
-            .actions
-            .extend(answer.load_table.map(Action::PublishLoadTable));
     }
 
     /// Judges every upstream again. Returns whether any judgement changed.
@@ -245,6 +251,7 @@ impl Upstreams {
         is_warm: bool,
         is_fresh: bool,
         cursor: Option<Cursor>,
+        subscriber: &Subscriber,
         environment: &mut Environment,
     ) {
         if is_warm && !(is_fresh && self.has_healthy_top_rank()) {
@@ -258,14 +265,25 @@ impl Upstreams {
                 continue;
             };
             // A large tail delays the probe answers behind it, and would never arrive if that closed its feed.
-            let may_send_tail = cursor.is_none() && upstream.is_followed;
+            let may_send_tail =
+                (cursor.is_none() || subscriber.is_loading()) && upstream.is_followed;
             let is_followed =
                 upstream.is_connected() && (follows_all || is_primary || may_send_tail);
             match (
                 std::mem::replace(&mut upstream.is_followed, is_followed),
                 is_followed,
             ) {
-                (false, true) => environment.push_action(Action::OpenFeed(id, cursor)),
+                (false, true) => {
+                    let subscription = (!environment.policy.has_followers())
+                        .then(|| subscriber.subscription().clone());
+                    environment.push_action(Action::OpenFeed(
+                        id,
+                        FeedRequest {
+                            cursor,
+                            subscription,
+                        },
+                    ))
+                }
                 (true, false) => {
                     environment.push_action(Action::CloseFeed(id));
                     continue;
@@ -412,7 +430,8 @@ impl Upstreams {
             .map(|report| {
                 upstream.next_report_at = now + REPORT_INTERVAL;
                 LoadReport {
-                    requests_table: rank == 0,
+                    requests_table: rank == 0
+                        || (rank < FOLLOWED_COUNT && now >= self.table_due_at),
                     ..report.clone()
                 }
             });

@@ -26,6 +26,8 @@ pub enum Rule {
     ConfirmationCoversCommits,
     ConfirmationIsRecent,
     HeldEndIsCommitted,
+    LoadedStreamIsCurrent,
+    StreamIsLoaded,
     PartIsOnTime,
     RewindSucceeds,
     OneFetch,
@@ -57,6 +59,8 @@ pub struct Checker {
     pub records: Vec<(u64, Record)>,
     /// The commit time and the bytes of every part.
     pub parts: BTreeMap<PartKey, (u64, Bytes)>,
+    /// The bytes of the parts of further streams.
+    pub channel_parts: BTreeMap<PartKey, Bytes>,
     pub edge_live_bytes: usize,
     held_times_ms: BTreeMap<(usize, PartKey), u64>,
     sequences: [u64; EDGES.end],
@@ -71,6 +75,11 @@ impl Checker {
         if !is_kept {
             self.outcome.violations.push((rule, describe()));
         }
+    }
+
+    /// Returns the bytes of a committed part of any stream.
+    pub fn find_bytes(&self, key: PartKey) -> Option<&Bytes> {
+        (self.parts.get(&key).map(|part| &part.1)).or(self.channel_parts.get(&key))
     }
 
     pub fn begin_lifetime(&mut self, node: usize) {
@@ -139,10 +148,15 @@ impl Checker {
                 records,
             } => {
                 let previous = std::mem::replace(&mut self.sequences[node], *last_sequence);
-                let expected = self.records[previous as usize..*last_sequence as usize]
+                let mut expected = self.records[previous as usize..*last_sequence as usize]
                     .iter()
                     .map(|entry| &entry.1);
-                self.check_rule(Rule::TimelineIsAPrefix, expected.eq(records), describe);
+                // [`Rule::LoadedStreamIsCurrent`] covers the records that an edge skips.
+                let is_kept = match EDGES.contains(&node) && network.schedule.channel_count > 0 {
+                    true => (records.iter()).all(|record| expected.any(|other| other == record)),
+                    false => expected.eq(records),
+                };
+                self.check_rule(Rule::TimelineIsAPrefix, is_kept, describe);
             }
             Event::Confirmed(confirmation) => {
                 let sent_ms = network.convert_to_ms(confirmation.sent_at);
@@ -162,7 +176,7 @@ impl Checker {
                 }) {
                     self.check_rule(
                         Rule::HeldEndIsCommitted,
-                        self.parts.contains_key(&key),
+                        self.find_bytes(key).is_some(),
                         describe,
                     );
                     if *self.held_times_ms.entry((node, key)).or_insert(now_ms) != now_ms {
@@ -170,7 +184,7 @@ impl Checker {
                     }
                 }
             }
-            Event::HistoryLoaded { .. } => {}
+            Event::HistoryLoaded { .. } | Event::StreamReplaced { .. } => {}
         }
     }
 

@@ -70,6 +70,7 @@ fn redundant_peers_do_not_echo_urgent_probes() {
             remote_delay_ms,
             faults: Vec::new(),
             audience: Audience::None,
+            channel_count: 0,
         };
         World::new(schedule, None).run_to_end().message_count
     };
@@ -96,6 +97,7 @@ fn run_faults(faults: Vec<Fault>) -> Outcome {
         remote_delay_ms: 80,
         faults,
         audience: Audience::None,
+        channel_count: 0,
     };
     let outcome = World::new(schedule, None).run_to_end();
     assert_eq!(outcome.violations, []);

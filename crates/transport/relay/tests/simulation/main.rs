@@ -12,6 +12,7 @@ mod relay_node;
 mod schedule;
 mod server;
 mod shedding;
+mod subscriptions;
 mod viewers;
 mod world;
 

@@ -164,6 +164,9 @@ impl RelayNode {
                 .schedule_message(deadline_ms, self.node, Message::Timer);
         }
         self.check_viewer_fills(environment);
+        if !SHIELDS.contains(&self.node) {
+            environment.check_loaded_streams(self.node, &self.shared);
+        }
     }
 
     fn check_viewer_fills(

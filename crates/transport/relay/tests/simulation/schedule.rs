@@ -22,6 +22,8 @@ pub struct Schedule {
     pub remote_delay_ms: u64,
     pub faults: Vec<Fault>,
     pub audience: Audience,
+    /// The number of further streams.
+    pub channel_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,6 +81,7 @@ impl Schedule {
             remote_delay_ms: *[2, 40, 80, 80].choose(&mut random).unwrap(),
             faults: (0..fault_count).map(|_| Fault::draw(&mut random)).collect(),
             audience: Audience::None,
+            channel_count: 0,
         }
     }
 

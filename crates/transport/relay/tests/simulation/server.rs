@@ -14,8 +14,8 @@ use livetier_relay::{
 use livetier_shield::admission::PermitId;
 use livetier_timeline::{Checksum, PartLookup, Record, Timeline, TrackChange};
 use livetier_wire::{
-    ClusterId, Commit, Cursor, FeedMessage, FetchError, FetchRequest, PartHeader, ProbeAnswer,
-    ProbeError, Source,
+    ClusterId, Commit, Cursor, Feed, FeedMessage, FetchError, FetchRequest, PartHeader,
+    ProbeAnswer, ProbeError, Source,
 };
 
 use crate::{
@@ -32,8 +32,14 @@ const START_TIMEOUT: Duration = Duration::from_millis(1200);
 pub type FetchId = (Connection, AttemptId);
 
 /// With a relay it is a shield; without one it serves the committed state as an origin.
+struct FeedState {
+    upstream: UpstreamId,
+    feed: Feed,
+    answered: Option<Cursor>,
+}
+
 pub struct Server {
-    feeds: BTreeMap<Connection, (UpstreamId, Option<Cursor>)>,
+    feeds: BTreeMap<Connection, FeedState>,
     probes: Vec<(Connection, UpstreamId, u64, Instant)>,
     fetches: BTreeMap<FetchId, Fetch>,
     admission: CheckedAdmission,
@@ -79,8 +85,15 @@ impl Server {
     ) {
         let now = environment.network.read_clock();
         match action {
-            Action::OpenFeed(upstream, cursor) => {
-                _ = self.feeds.insert(connection, (upstream, cursor))
+            Action::OpenFeed(upstream, request) => {
+                let backlog = (relay.as_deref())
+                    .map_or(environment.origin.backlog(), |relay| relay.shared.backlog());
+                let state = FeedState {
+                    upstream,
+                    feed: Feed::new(request, backlog),
+                    answered: None,
+                };
+                self.feeds.insert(connection, state);
             }
             Action::CloseFeed(_) => drop(self.feeds.remove(&connection)),
             Action::SendProbe(upstream, probe) => {
@@ -156,15 +169,19 @@ impl Server {
                     }),
                 };
                 let Some(commit) = commit else { return true };
+                if let (Ok(cursor), Some(feed)) = (commit, self.feeds.get_mut(&connection)) {
+                    feed.answered = Some(cursor);
+                }
                 let answer = ProbeAnswer {
                     id,
                     commit,
                     held_us: (now - arrived_at).as_micros() as u32,
-                    load_table: None,
+                    load_update: None,
                 };
                 environment.send_response(connection, Input::ProbeAnswered(upstream, answer));
                 false
             });
+        self.send_records(relay.as_deref(), environment);
         while let Some((id, decision)) = self.admission.poll_decision(environment) {
             match (self.fetches.get_mut(&id), decision) {
                 (Some(fetch), Some(permit)) => fetch.permit = Some(permit),
@@ -194,30 +211,30 @@ impl Server {
     }
 
     fn send_records(&mut self, relay: Option<&RelayNode>, environment: &mut Environment) {
-        for (&connection, (upstream, cursor)) in &mut self.feeds {
-            let backlog =
-                relay.map_or(environment.origin.backlog(), |relay| relay.shared.backlog());
-            let message = read_timeline(relay, environment, |cluster, timeline| {
-                let is_level = cursor.is_some_and(|cursor| cursor.sequence == timeline.sequence());
-                if is_level {
-                    None
-                } else {
-                    backlog.get_feed_message(cluster, timeline, cursor)
-                }
-            });
-            let Some(mut message) = message.flatten() else {
-                continue;
-            };
-            if environment.defect == Some(Defect::AlteredRecords)
-                && let FeedMessage::Records { records, .. } = &mut message
-                && let Record::TrackChanged {
-                    change: TrackChange::PartAdded { part, .. },
-                    ..
-                } = &mut records[0]
+        for (&connection, state) in &mut self.feeds {
+            let origin = environment.origin.clone();
+            let backlog = relay.map_or(origin.backlog(), |relay| relay.shared.backlog());
+            while let Some(Some(mut message)) =
+                read_timeline(relay, environment, |cluster, timeline| {
+                    (state.feed).poll_message(backlog, cluster, timeline, state.answered)
+                })
             {
-                part.duration_us += 1;
+                if environment.defect == Some(Defect::AlteredRecords)
+                    && let FeedMessage::Records { records, .. } = &mut message
+                    && let Record::TrackChanged {
+                        change: TrackChange::PartAdded { part, .. },
+                        ..
+                    } = &mut records[0]
+                {
+                    part.duration_us += 1;
+                }
+                if environment.defect == Some(Defect::SkippedRecords)
+                    && let FeedMessage::Selection(selection) = &mut message
+                {
+                    selection.records.pop();
+                }
+                environment.send_response(connection, Input::FeedReceived(state.upstream, message));
             }
-            environment.send_response(connection, Input::FeedReceived(*upstream, message));
         }
     }
 }
@@ -225,7 +242,7 @@ impl Server {
 impl Fetch {
     /// Returns whether the response has ended.
     fn serve_from_origin(&mut self, id: FetchId, environment: &mut Environment) -> bool {
-        let Some((_, bytes)) = environment.checker.parts.get(&self.request.key).cloned() else {
+        let Some(bytes) = environment.checker.find_bytes(self.request.key).cloned() else {
             return false;
         };
         let header = PartHeader {
@@ -301,7 +318,8 @@ impl Fetch {
         let Environment {
             checker, network, ..
         } = environment;
-        let is_intact = checker.parts[&self.request.key].1[self.position..].starts_with(&bytes)
+        let is_intact = checker.find_bytes(self.request.key).unwrap()[self.position..]
+            .starts_with(&bytes)
             && !network.has_fault(FaultKind::Corrupt, connection.server);
         if !is_intact && !std::mem::replace(&mut self.is_corrupted, true) {
             checker.record_corrupted_transfer(connection.client, self.request.key);

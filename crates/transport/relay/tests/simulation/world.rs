@@ -21,6 +21,7 @@ use crate::{
         Audience, EDGES, END_MS, Fault, FaultKind, ORIGINS, PART_INTERVAL_MS, SURGE_MS, Schedule,
     },
     server::Server,
+    subscriptions::Channels,
     viewers::Viewers,
 };
 
@@ -36,6 +37,7 @@ pub enum Defect {
     DroppedDiskWrites,
     DroppedHedges,
     AlteredRecords,
+    SkippedRecords,
     ForgedConfirmations,
     HiddenLoad,
 }
@@ -52,6 +54,7 @@ pub struct Environment {
     pub network: Network,
     pub checker: Checker,
     pub viewers: Viewers,
+    pub channels: Channels,
     pub defect: Option<Defect>,
     pub is_traced: bool,
     /// The committed state, which all running origins serve.
@@ -88,6 +91,7 @@ impl World {
             network,
             checker: Checker::default(),
             viewers: Viewers::default(),
+            channels: Channels::default(),
             is_traced: std::env::var_os("LIVETIER_SIMULATION_TRACE").is_some(),
             defect,
             origin: ScriptedUpstream::new(),
@@ -97,6 +101,7 @@ impl World {
         environment
             .origin
             .create_stream("final", build_definition(2));
+        environment.create_channels();
         (0..PREFILL_PART_COUNT).for_each(|_| environment.publish_parts());
         environment.viewers = Viewers::new(&mut environment.network, &environment.checker);
         Self {
@@ -153,6 +158,7 @@ impl World {
                 if !environment.network.has_fault(FaultKind::Kill, node) =>
             {
                 environment.checker.begin_lifetime(node);
+                environment.forget_channel_requests(node);
                 self.relays[node] = (!ORIGINS.contains(&node))
                     .then(|| RelayNode::new(node, environment.network.schedule.audience, now));
                 self.servers[node] = (!EDGES.contains(&node)).then(Server::new);
@@ -204,6 +210,9 @@ impl World {
                 let fill = relay.request_part(key, priority, Requester::Downstream, now);
                 relay.viewer_fills.push(fill);
                 relay.engine.handle_input(Input::ProbeRequested, now);
+                if let Some(input) = environment.draw_channel_request(node) {
+                    relay.engine.handle_input(input, now);
+                }
             }
             _ => {}
         }
@@ -301,6 +310,7 @@ impl Environment {
                 (now_ms, bytes),
             );
         }
+        self.publish_channel_parts();
         let sequence = self.checker.records.len() as u64;
         let message = self.origin.read_timeline(|cluster, timeline| {
             self.origin.backlog().get_feed_message(
@@ -314,6 +324,7 @@ impl Environment {
                 .records
                 .extend(records.into_iter().map(|record| (now_ms, record)));
         }
+        self.index_part_sequences(sequence as usize);
     }
 }
 

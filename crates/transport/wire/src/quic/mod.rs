@@ -83,7 +83,8 @@ impl QuicTransport {
             &peer.to_dns_name(),
         );
         let connection = connecting.map_err(io::Error::other)?.await?;
-        let (sender, receiver) = connection.open_bi().await?;
+        let (mut sender, receiver) = connection.open_bi().await?;
+        tls.send_member_name(&mut sender).await?;
         Ok(Self {
             connection,
             sender,
@@ -128,8 +129,9 @@ impl QuicListener {
             let connection = connecting.await?;
             let chain = connection.peer_identity();
             let chain = chain.and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
-            let identity = tls.authorize_peer(&chain.unwrap_or_default(), allowed_roles)?;
-            let (sender, receiver) = connection.accept_bi().await?;
+            let certified = tls.authorize_peer(&chain.unwrap_or_default(), allowed_roles)?;
+            let (sender, mut receiver) = connection.accept_bi().await?;
+            let identity = tls.read_member_name(certified, &mut receiver).await?;
             let transport = QuicTransport {
                 connection,
                 sender,

@@ -76,19 +76,11 @@ fn cleartext_listener_is_not_offered_to_the_viewers_of_a_proxy() {
 #[test]
 fn running_edge_keeps_its_ports_when_the_configuration_changes() {
     let config = Topology::new(1, 1).build_local_config(|| Ok(8443)).unwrap();
-    let mut payload = Health::UNKNOWN.encode();
-    payload.truncate(19);
-    payload.extend([9443u16, 9080].map(u16::to_le_bytes).as_flattened());
-    let reports = HealthReports {
-        local: &config.nodes[0],
-        local_health: Health::UNKNOWN,
-        table: Some(&[LoadEntry {
-            edge: "edge-1".into(),
-            age_ms: 0,
-            payload: payload.into(),
-        }]),
-    };
-    let directory = Directory::build(&config, &SteeringPolicy::default(), &reports);
+    let mut health = Health::UNKNOWN;
+    (health.ports.https, health.ports.http) = (Some(9443), Some(9080));
+    let mut roster = create_roster(config);
+    roster.apply_table(&[create_load_entry("edge-1", health)]);
+    let directory = Directory::build(&roster, &SteeringPolicy::default());
     let origins = [true, false].map(|is_tls| directory.providers[0].hosts[0].get_origin(is_tls));
     assert_eq!(
         origins,
@@ -112,4 +104,14 @@ fn changed_provider_url_becomes_a_clone() {
         .to_manifest(CONTEXT);
     assert_eq!(manifest.clones[0].host, "new.example.com");
     assert_eq!(manifest.priority[0], manifest.clones[0].pathway.id);
+}
+
+#[test]
+fn dead_edge_gets_no_viewer_after_the_table_has_expired() {
+    let mut roster = create_roster(Topology::new(1, 4).build_local_config(|| Ok(8443)).unwrap());
+    let working_edges = ["edge-1", "edge-2", "edge-4"];
+    roster.apply_table(&working_edges.map(|name| create_load_entry(name, Health::UNKNOWN)));
+    roster.expire_table();
+    let directory = Directory::build(&roster, &SteeringPolicy::default());
+    assert_eq!(Vec::from_iter(list_first_hosts(&directory)), working_edges);
 }

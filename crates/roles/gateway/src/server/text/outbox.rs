@@ -176,7 +176,10 @@ impl Outbox {
 
     /// Returns once the origins hold `upload`, or it is on disk.
     pub async fn send_upload(self: &Arc<Self>, upload: Upload) -> Result<(), Failure> {
-        let received_at_us = self.services.clock.get_time().wall_us;
+        let mut stored = StoredUpload {
+            received_at_us: self.services.clock.get_time().wall_us,
+            upload,
+        };
         let has_backlog = {
             let mut state = self.state.lock();
             state.used_at = Instant::now();
@@ -184,14 +187,10 @@ impl Outbox {
         };
         if !has_backlog
             && let Ok(Some(result)) =
-                tokio::time::timeout(REPLY_TIMEOUT, self.call_origins(&upload)).await
+                tokio::time::timeout(REPLY_TIMEOUT, self.call_origins(&mut stored)).await
         {
             return result;
         }
-        let stored = StoredUpload {
-            received_at_us,
-            upload,
-        };
         let bytes = serde_json::to_vec(&stored).expect("an upload has only string keys");
         let (byte_count, number) = (bytes.len(), self.reserve_number(bytes.len())?);
         self.write_file(format!("{number}{UPLOAD_SUFFIX}"), bytes)
@@ -270,12 +269,7 @@ impl Outbox {
     async fn repeat_upload(&self, mut stored: StoredUpload) -> Result<(), Failure> {
         self.set_oldest_arrival(Some(stored.received_at_us));
         loop {
-            let age_us = match &mut stored.upload {
-                Upload::Text(upload) => &mut upload.age_us,
-                Upload::Events(upload) => &mut upload.age_us,
-            };
-            *age_us = (self.services.clock.get_time().wall_us - stored.received_at_us).max(0);
-            match self.call_origins(&stored.upload).await {
+            match self.call_origins(&mut stored).await {
                 Some(result) => return result,
                 None => tokio::time::sleep(RETRY_INTERVAL).await,
             }
@@ -283,8 +277,9 @@ impl Outbox {
     }
 
     /// Returns `None` if the upload may succeed later.
-    async fn call_origins(&self, upload: &Upload) -> Option<Result<(), Failure>> {
-        match self.services.put_upload(upload).await {
+    async fn call_origins(&self, stored: &mut StoredUpload) -> Option<Result<(), Failure>> {
+        let call = (self.services).put_upload(&mut stored.upload, stored.received_at_us);
+        match call.await {
             Ok(()) => Some(Ok(())),
             Err(IngestError::Rejected {
                 status: 400 | 413,

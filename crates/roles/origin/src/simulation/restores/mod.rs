@@ -328,7 +328,9 @@ impl Run {
             Event::LoseAcknowledgingDisk => {
                 let fault = *DISK_FAULTS.choose(&mut self.random).unwrap();
                 let is_leader = self.random.random();
-                first = self.lose_acknowledging_disk(Some(fault), is_leader).await?;
+                first = self
+                    .lose_acknowledging_disk(Some(fault), true, is_leader)
+                    .await?;
             }
         }
         self.resume_cluster(first).await?;

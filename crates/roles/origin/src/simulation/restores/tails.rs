@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use http::Method;
 use rayon::prelude::*;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{ALL, RestoreKind, Run, run_scenario};
-use crate::simulation::{disk::Image, network::Route};
+use super::{ALL, RestoreKind, Run, SETTLING_TIME, run_scenario};
+use crate::simulation::{disk::Image, network::Route, sites::SITE_DELAYS_MS};
 
 /// The origins can see each of these losses but the last.
 pub const DISK_FAULTS: [DiskFault; 5] = [
@@ -56,20 +56,25 @@ impl Run {
     }
 
     /// Two origins acknowledge a part that the third has not received, and all three lose power before
-    /// a commit file shows it. One of the two then suffers `fault`. Returns the other.
+    /// a commit file shows it. The one that has replied, or else the other, then suffers `fault`.
+    /// Returns the survivor.
     pub(super) async fn lose_acknowledging_disk(
         &mut self,
         fault: Option<DiskFault>,
-        is_leader: bool,
+        is_receiver_leader: bool,
+        is_receiver_lost: bool,
     ) -> Result<usize> {
-        let [leader, follower, lagging] = self.list_leader_first()?;
+        let [mut receiver, mut peer, lagging] = self.list_leader_first()?;
+        if !is_receiver_leader {
+            (receiver, peer) = (peer, receiver);
+        }
         self.take_backup();
         self.cut_log_messages(lagging);
-        self.publish_part(leader).await?;
-        let [lost, survivor] = if is_leader {
-            [leader, follower]
+        self.publish_part(receiver).await?;
+        let [lost, survivor] = if is_receiver_lost {
+            [receiver, peer]
         } else {
-            [follower, leader]
+            [peer, receiver]
         };
         if fault == Some(DiskFault::Restore(RestoreKind::CopyWithoutReboot)) {
             self.cluster.machines[lost].process.killed.cancel();
@@ -169,13 +174,16 @@ fn uncommitted_record_is_kept_but_does_not_get_the_path_of_its_lost_rival() {
     });
 }
 
-#[test]
-fn part_that_two_origins_have_just_acknowledged_keeps_its_path_with_at_most_one_disk_lost() {
-    let mut faults = DISK_FAULTS.map(Some).to_vec();
-    faults.push(None);
-    run_variants(&faults, async |run, fault, is_leader| {
+fn check_loss_after_acknowledgement(site_delays_ms: [u64; 3]) {
+    let faults = DISK_FAULTS.map(Some).into_iter().chain([None]);
+    let variants = Vec::from_iter(faults.flat_map(|fault| [(fault, false), (fault, true)]));
+    run_variants(&variants, async |run, variant, is_receiver_lost| {
+        let (fault, is_receiver_leader) = variant;
+        *run.cluster.network.site_delays_ms.lock() = site_delays_ms;
+        sleep(SETTLING_TIME).await;
         let expected_epoch = run.read_epoch().await?;
-        let survivor = run.lose_acknowledging_disk(fault, is_leader).await?;
+        let survivor =
+            (run.lose_acknowledging_disk(fault, is_receiver_leader, is_receiver_lost)).await?;
         run.resume_cluster(survivor).await?;
         ensure!(
             run.read_epoch().await? == expected_epoch,
@@ -183,4 +191,15 @@ fn part_that_two_origins_have_just_acknowledged_keeps_its_path_with_at_most_one_
         );
         run.publish_and_check().await
     });
+}
+
+#[test]
+fn part_that_two_origins_have_just_acknowledged_keeps_its_path_with_at_most_one_disk_lost() {
+    check_loss_after_acknowledgement([0; 3]);
+}
+
+/// A follower in another site knows of a quorum one round trip before the leader's disk shows it.
+#[test]
+fn part_that_two_sites_have_just_acknowledged_keeps_its_path_with_at_most_one_disk_lost() {
+    check_loss_after_acknowledgement(SITE_DELAYS_MS);
 }

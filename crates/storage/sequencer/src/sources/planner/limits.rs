@@ -95,10 +95,14 @@ impl Inputs<'_> {
                 .values()
                 .filter(|track| !track.parts.is_empty())
         };
+        // A run whose gateways have not returned from an outage gets no further track, and another waits.
+        let is_abandoned = !self.is_reconnecting()
+            && !self.has_reporting_gateway(source)
+            && self.has_successor(source);
         let mut intervals_us = Vec::new();
         for recording in recordings() {
             let (first, last) = recording.parts.front().zip(recording.parts.back())?;
-            if !self.has_waited(source, first.arrived_at_us, TRACK_DISCOVERY_US) {
+            if !is_abandoned && !self.has_waited(source, first.arrived_at_us, TRACK_DISCOVERY_US) {
                 return None;
             }
             if !source.is_leading_track(recording) {

@@ -79,8 +79,15 @@ impl Planner<'_> {
     fn awaits_copy(&self, source: &Source, part: &SourcePart) -> bool {
         let is_forwarding =
             source.gateways.len() > 1 && self.inputs.get_watermark_us(source) < part.arrived_at_us;
+        // After a recovery, the log may not know yet which gateways have the run.
+        let reports = self.inputs.entry.gateways.values();
+        let is_returning = self.inputs.is_reconnecting()
+            && reports.len() > 1
+            && self.inputs.combine_watermarks(reports) < part.arrived_at_us;
         part.follows_hole
-            && (is_forwarding || self.inputs.awaits_unknown_gateway(part.arrived_at_us))
+            && (is_forwarding
+                || is_returning
+                || self.inputs.awaits_unknown_gateway(part.arrived_at_us))
     }
 
     /// Gaps can declare only whole segments, and no change of section.

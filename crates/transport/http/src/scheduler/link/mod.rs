@@ -51,8 +51,13 @@ const MAX_RATE_GAIN: f64 = 1.25;
 /// [`FUTILE_SPACING`] of the last, have another cause, and are ignored for [`LOSS_HOLD_TIME`].
 const MIN_RATE_SHARE: f64 = 0.7;
 const MAX_FUTILE_COUNT: u32 = 5;
-const FUTILE_SPACING: Duration = Duration::from_secs(1);
+const FUTILE_SPACING: Duration = Duration::from_secs(7);
 const LOSS_HOLD_TIME: Duration = Duration::from_secs(60);
+/// A link that is nearly full overflows in every round. A series of overflows that is no longer than the largest
+/// round may come from the clients' own queues, and leaves the estimate above this multiple of the mean rate.
+const MAX_SERIES_SPACING: Duration = Duration::from_secs(1);
+const LARGEST_ROUND_DURATION: Duration = Duration::from_millis(600);
+const MIN_BURST_RATE_GAIN: f64 = 1.2;
 
 /// When the link will have carried everything that was written. The threads of a server share it.
 #[derive(Clone)]
@@ -85,6 +90,8 @@ pub struct LinkPacer {
     poll_time: Instant,
     /// The times of the last two overflows, newest first.
     overflow_times: [Option<Instant>; 2],
+    /// The first overflow after the last gap of [`MAX_SERIES_SPACING`].
+    series_start_time: Instant,
     /// The rate at the last overflow.
     overflow_bytes_per_s: f64,
     /// The estimate has delayed a write in the current sample.
@@ -113,6 +120,7 @@ impl LinkPacer {
             probe_time: now,
             poll_time: now,
             overflow_times: [None; 2],
+            series_start_time: now,
             overflow_bytes_per_s: f64::INFINITY,
             has_paced: false,
         }
@@ -169,14 +177,25 @@ impl LinkPacer {
             && now >= self.ignores_loss_until
             && !is_recovering
         {
-            let is_repeated =
-                self.overflow_times[0].is_some_and(|time| now < time + FUTILE_SPACING);
+            let spacing = self.overflow_times[0].map_or(Duration::MAX, |time| now - time);
             self.overflow_times = [Some(now), self.overflow_times[0]];
             self.overflow_bytes_per_s =
                 self.limit_estimate(MAX_RATE_GAIN * self.write_rates.busy_rate);
+            if spacing > MAX_SERIES_SPACING {
+                self.series_start_time = now;
+            }
+            let is_continuous = now > self.series_start_time + LARGEST_ROUND_DURATION;
+            let min_rate = match is_continuous {
+                true => min_rate,
+                false => (MIN_BURST_RATE_GAIN * self.write_rates.mean_rate)
+                    .min(self.overflow_bytes_per_s)
+                    .max(min_rate),
+            };
             let rate = RATE_DECREASE * self.overflow_bytes_per_s;
-            self.futile_count = match is_repeated && rate < min_rate {
-                true => self.futile_count + 1,
+            self.futile_count = match spacing < FUTILE_SPACING && rate < min_rate {
+                true => {
+                    self.futile_count + u32::from(is_continuous || now == self.series_start_time)
+                }
                 false => 0,
             };
             self.estimated_bytes_per_s = Some(rate.max(min_rate)).filter(|&rate| rate > 0.0);

@@ -5,8 +5,8 @@ const CPU_RATE: f64 = 1e9;
 const MEAN_RATE: f64 = 1e8;
 
 /// Writes as fast as the pacer allows for `duration_s`, and returns the rate of the last second.
-/// `read_progress` takes the rate at which the pacer lets writes pass.
-fn measure_rate(duration_s: u32, read_progress: impl Fn(f64) -> SocketProgress) -> f64 {
+/// `read_progress` takes the rate at which the pacer lets writes pass, and the elapsed time.
+fn measure_rate(duration_s: u32, read_progress: impl Fn(f64, Duration) -> SocketProgress) -> f64 {
     let (start, mut sent_bytes) = (Instant::now(), 0);
     let mut pacer = LinkPacer::new(LinkClock::new(start), start);
     let step = Duration::from_secs_f64(WRITE_BYTES as f64 / CPU_RATE);
@@ -22,7 +22,7 @@ fn measure_rate(duration_s: u32, read_progress: impl Fn(f64) -> SocketProgress) 
                 now,
             );
         }
-        pacer.poll_probes(now, |_| Some(read_progress(rate)));
+        pacer.poll_probes(now, |_| Some(read_progress(rate, now - start)));
         if pacer.get_resume_time(now).is_none() {
             pacer.record_write(WRITE_BYTES, now);
             let progress = SocketProgress {
@@ -46,14 +46,14 @@ fn create_progress(is_lossy: bool) -> SocketProgress {
 
 #[test]
 fn overflows_lower_the_rate_to_that_of_the_link() {
-    let rate = measure_rate(10, |rate| create_progress(rate > 2.0 * MEAN_RATE));
+    let rate = measure_rate(10, |rate, _| create_progress(rate > 2.0 * MEAN_RATE));
     assert!((1.6..2.05).contains(&(rate / MEAN_RATE)), "rate={rate}");
 }
 
 #[test]
 fn losses_that_outlast_an_overflow_of_a_full_link_do_not_end_the_pacing() {
     let lossy_count = std::cell::Cell::new(0_u32);
-    let rate = measure_rate(10, |rate| {
+    let rate = measure_rate(10, |rate, _| {
         let is_overflow = rate > 1.05 * MEAN_RATE;
         lossy_count.set(if is_overflow {
             100
@@ -67,12 +67,21 @@ fn losses_that_outlast_an_overflow_of_a_full_link_do_not_end_the_pacing() {
 
 #[test]
 fn losses_that_pacing_does_not_end_leave_the_rate_unlimited() {
-    assert_eq!(measure_rate(10, |_| create_progress(true)), CPU_RATE);
+    assert_eq!(measure_rate(10, |_, _| create_progress(true)), CPU_RATE);
+}
+
+#[test]
+fn losses_in_the_largest_rounds_alone_never_pace_below_the_mean_rate() {
+    let rate = measure_rate(40, |rate, elapsed| {
+        assert!(rate > MEAN_RATE, "rate={rate}, elapsed={elapsed:?}");
+        create_progress(elapsed.as_millis() % 2000 < 60)
+    });
+    assert_eq!(rate, CPU_RATE);
 }
 
 #[test]
 fn clients_that_have_vanished_stop_the_writes_only_briefly() {
-    let rate = measure_rate(10, |_| SocketProgress::default());
+    let rate = measure_rate(10, |_, _| SocketProgress::default());
     assert!(rate > 0.85 * CPU_RATE, "rate={rate}");
 }
 

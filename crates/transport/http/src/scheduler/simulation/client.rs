@@ -4,6 +4,9 @@ use std::time::Duration;
 
 pub const PART_DURATION: Duration = Duration::from_micros(333_333);
 pub const PARTS_PER_SEGMENT: u64 = 6;
+/// A part has 1 s to reach a player, of which this is left when the edge publishes it.
+const MAX_LAG: Duration = Duration::from_millis(900);
+const CATCH_UP_DURATION: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,8 @@ pub struct Player {
     pub profile: Profile,
     pub has_stalled: bool,
     pub was_refused: bool,
+    /// The parts that arrived over [`MAX_LAG`] after their publication, once it had caught up.
+    pub late_part_count: usize,
     /// Its last reload was refused.
     pub is_retrying: bool,
     /// The number of parts in its newest playlist.
@@ -65,6 +70,7 @@ impl Player {
             profile,
             has_stalled: false,
             was_refused: false,
+            late_part_count: 0,
             is_retrying: false,
             known_count: 0,
             arrival_time: Duration::ZERO,
@@ -124,6 +130,12 @@ impl Player {
             }
             Response::Media(Ok(())) => {
                 self.is_loading = false;
+                if let (1, Some(index), Some(duration)) = (step, self.cursor, self.join_duration) {
+                    let publication_time = PART_DURATION * index as u32;
+                    let is_due =
+                        publication_time > self.arrival_time + duration + CATCH_UP_DURATION;
+                    self.late_part_count += usize::from(is_due && now > publication_time + MAX_LAG);
+                }
                 self.cursor = self.cursor.map(|index| index + step);
                 if !self.has_joined() && self.cursor >= Some(self.start_index + 2) {
                     self.latency = Some(now - PART_DURATION * self.start_index as u32);

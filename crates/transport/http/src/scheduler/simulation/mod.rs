@@ -211,6 +211,43 @@ fn burst_of_joins_that_fit_is_not_refused() {
 }
 
 #[test]
+fn fast_ramp_to_a_load_that_fits_is_not_refused() {
+    let setup = Setup {
+        groups: vec![create_group(0.92, 0.0..12.0)],
+        duration_s: 20.0,
+        ..Setup::default()
+    };
+    check_setup(&setup, |outcome| {
+        assert_undisturbed(&outcome.groups);
+        let durations = outcome.groups[0].iter().map(|player| player.join_duration);
+        assert!(durations.max().flatten() < Some(Duration::from_secs(2)));
+    });
+}
+
+#[test]
+fn slowdown_that_the_reserves_can_absorb_delays_no_part_too_long() {
+    let mut setup = Setup {
+        speeds: vec![(16.0..19.0, 0.8)],
+        duration_s: 24.0,
+        ..create_setup(0.86, &[])
+    };
+    (setup.groups.iter_mut()).for_each(|group| group.slow_link_share = 0.1);
+    check_setup(&setup, |outcome| {
+        assert_undisturbed(&outcome.groups);
+        assert!((outcome.groups.iter().flatten()).all(|player| player.late_part_count == 0));
+    });
+}
+
+#[test]
+fn slight_slowdown_refuses_no_client_that_fits() {
+    let setup = Setup {
+        speeds: vec![(16.0..30.0, 0.9)],
+        ..create_setup(0.86, &[create_group(0.01, 22.0..30.0)])
+    };
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups[2..]));
+}
+
+#[test]
 fn clients_of_a_failed_server_are_admitted_at_once() {
     let moved = Group {
         is_moved: true,

@@ -109,10 +109,14 @@ struct Connection {
     awaits_probe: bool,
     /// When its client's own link will have carried its output.
     link_free_time: Duration,
+    /// The total time for which that link has carried output.
+    transfer_time: Duration,
     documents: Vec<Response>,
     body: Option<Body>,
     written_bytes: u64,
-    /// When the first byte of its last large write is acknowledged.
+    /// The offset of its last large write.
+    write_offset: u64,
+    /// When the first byte of that write is acknowledged.
     acknowledgement_time: Duration,
 }
 
@@ -232,8 +236,12 @@ impl World<'_> {
             let (now, connections) = (self.now, &self.connections);
             self.scheduler.link.poll_probes(self.origin + now, |id| {
                 let connection = connections.get(&(id as usize))?;
-                let is_acknowledged = now >= connection.acknowledgement_time;
-                Some(connection.get_progress(u64::from(is_acknowledged) * connection.written_bytes))
+                Some(
+                    connection.get_progress(match now >= connection.acknowledgement_time {
+                        true => connection.written_bytes,
+                        false => connection.write_offset,
+                    }),
+                )
             });
             let now = self.origin + self.now;
             if let Some(turn) = self.scheduler.poll_turn(now) {
@@ -412,6 +420,14 @@ impl World<'_> {
                 (connection.documents).extend((!connection.awaits_probe).then_some(response));
             }
             Request::Playlist(count) if count <= self.published_count => {
+                if count == 0 {
+                    let age = self.now - PART_DURATION * (self.published_count - 1) as u32;
+                    (self.scheduler).set_extra_reserve(
+                        index,
+                        age.min(PART_DURATION),
+                        self.origin + self.now,
+                    );
+                }
                 (connection.documents).push(Response::Playlist(Ok(self.published_count)));
             }
             Request::Media(part) if part < self.published_count => {
@@ -525,10 +541,11 @@ impl World<'_> {
         if byte_count >= LARGE_WRITE_BYTES {
             let max_jitter_ms = 40 * u64::from(self.clients[connection.client].has_jitter);
             let jitter = Duration::from_millis(self.rng.random_range(0..=max_jitter_ms));
+            connection.write_offset = connection.written_bytes - byte_count;
             connection.acknowledgement_time = first_byte_time + ROUND_TRIP + jitter;
             let progress = SocketProgress {
                 jitter: Duration::from_millis(max_jitter_ms / 4),
-                ..connection.get_progress(connection.written_bytes - byte_count)
+                ..connection.get_progress(connection.write_offset)
             };
             (self.scheduler.link).probe_write(
                 index as u64,
@@ -540,9 +557,13 @@ impl World<'_> {
         let client = &self.clients[connection.client];
         connection.link_free_time = connection.link_free_time.max(self.link_free_time);
         if client.has_slow_link {
-            connection.link_free_time +=
+            let duration =
                 PART_DURATION.mul_f64(0.5 * byte_count as f64 / client.part_length as f64);
+            connection.link_free_time += duration;
+            connection.transfer_time += duration;
         }
+        let read_transfer_time = || Some(connection.transfer_time);
+        (self.scheduler).measure_transfer(index, self.origin + self.now, read_transfer_time);
         connection.link_free_time + ROUND_TRIP / 2
     }
 

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use livetier_wire::Priority;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Policy, choose_candidate};
+use super::{Policy, REWIND_BATCH_SIZE, choose_candidate};
 use crate::engine::{
     Environment, MAX_CONFIRMATION_AGE, TICKS_PER_SWEEP, UpstreamId, UpstreamSpec,
     job::{Job, MAX_ATTEMPTS},
@@ -17,6 +18,38 @@ use crate::engine::{
 const TICKS_PER_REMOTE_PROBE: u64 = 9;
 
 pub(super) struct EdgePolicy;
+
+/// Divides a burst of rewinds among the region's shields by rendezvous hashing. All edges then ask the
+/// same shield for a segment, so a region fetches it from the origins or reads it from disk only once.
+struct RewindBurst {
+    /// Whether a shield sheds load: see [`is_rewind_in_overload`].
+    is_overload: bool,
+    /// A shield with more open rewinds is slower than the others, and passes its share on.
+    max_rewind_count: usize,
+}
+
+impl RewindBurst {
+    fn detect(job: &Job, upstreams: &Upstreams, is_overload: bool) -> Option<Self> {
+        let counts = || {
+            let shields = upstreams.iter_ranked().map(|(_, upstream)| upstream);
+            shields
+                .filter(|upstream| is_usable(upstream, is_overload))
+                .map(Upstream::count_rewinds)
+        };
+        let is_burst = job.priority == Priority::Rewind
+            && (is_overload || counts().sum::<usize>() >= REWIND_BATCH_SIZE);
+        let min_count = is_burst.then(|| counts().min())??;
+        let margin = if is_overload { 0 } else { REWIND_BATCH_SIZE };
+        Some(Self {
+            is_overload,
+            max_rewind_count: 2 * min_count + margin,
+        })
+    }
+
+    fn is_excluded(&self, upstream: &Upstream) -> bool {
+        !is_usable(upstream, self.is_overload) || upstream.count_rewinds() > self.max_rewind_count
+    }
+}
 
 impl Policy for EdgePolicy {
     fn has_followers(&self) -> bool {
@@ -55,14 +88,17 @@ impl Policy for EdgePolicy {
             || upstreams.iter_ranked().all(|(id, upstream)| {
                 upstream.spec.is_remote || upstream.is_impaired() || has_refused(id)
             });
+        let burst = RewindBurst::detect(job, upstreams, is_spread);
         choose_candidate(
             job,
             upstreams,
             |upstream| may_use_remote || !upstream.spec.is_remote,
             |upstream| {
+                let is_excluded = (burst.as_ref()).is_none_or(|burst| burst.is_excluded(upstream));
                 (
-                    is_spread.then(|| upstream.count_rewinds()),
+                    is_excluded,
                     (job.priority != Priority::Live).then(|| upstream.refuses_until.max(now)),
+                    (!is_excluded).then(|| hash_part(job, upstream)),
                 )
             },
         )
@@ -167,6 +203,21 @@ impl Policy for EdgePolicy {
     fn may_move_held_job(&self, job: &Job, _: &Upstreams) -> bool {
         job.move_count + 1 < MAX_ATTEMPTS
     }
+}
+
+fn is_usable(upstream: &Upstream, is_overload: bool) -> bool {
+    !upstream.spec.is_remote
+        && match is_overload {
+            true => upstream.health < Health::Failing,
+            false => upstream.health == Health::Healthy && !upstream.is_slow,
+        }
+}
+
+/// The later parts of a segment join the request for its first, so only that one's hash counts.
+fn hash_part(job: &Job, upstream: &Upstream) -> u64 {
+    let key = job.fill.key();
+    let seed = key.index ^ u64::from(key.track.0) << 56;
+    xxh3_64_with_seed(upstream.spec.name.as_bytes(), seed)
 }
 
 /// While a shield sheds load, rewinds are spread over the region's shields, also over those whose

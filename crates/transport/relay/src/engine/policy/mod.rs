@@ -5,8 +5,6 @@ mod shield;
 
 use std::time::{Duration, Instant};
 
-use livetier_wire::Priority;
-
 use super::{
     Environment, RelayRole, UpstreamId, UpstreamSpec,
     job::Job,
@@ -14,8 +12,8 @@ use super::{
     upstreams::Upstreams,
 };
 
-/// An upstream gets this many rewinds more than the other followed one. A burst thus uses two TCP
-/// windows, of which one carries only about 200 Mbit/s over a round trip of 160 ms.
+/// This many open rewinds are a burst, which several upstreams share. The TCP window of one carries
+/// only about 200 Mbit/s over a round trip of 160 ms.
 const REWIND_BATCH_SIZE: usize = 32;
 
 pub(super) trait Policy: Sync {
@@ -112,18 +110,7 @@ fn choose_candidate<Cost: Ord>(
             tried_index.is_some() || upstream.health >= Health::Failing,
             tried_index,
             get_cost(upstream),
-            (job.priority == Priority::Rewind).then(|| count_rewind_batches(upstream)),
         )
     });
     best.map(|(id, _)| id)
-}
-
-/// Returns `usize::MAX` for an upstream that is to get rewinds only by its rank.
-fn count_rewind_batches(upstream: &Upstream) -> usize {
-    let is_local_parent = !upstream.spec.is_peer && !upstream.spec.is_remote;
-    let is_sound = upstream.health == Health::Healthy && !upstream.is_slow;
-    match is_local_parent && upstream.is_followed && is_sound {
-        true => upstream.count_rewinds() / REWIND_BATCH_SIZE,
-        false => usize::MAX,
-    }
 }

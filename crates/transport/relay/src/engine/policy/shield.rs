@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use livetier_wire::Priority;
 
-use super::{Policy, choose_candidate};
+use super::{Policy, REWIND_BATCH_SIZE, choose_candidate};
 use crate::engine::{
     Environment, TICKS_PER_SWEEP, UpstreamId, UpstreamSpec,
     estimator::MARGIN,
@@ -84,7 +84,10 @@ impl Policy for ShieldPolicy {
             }
         };
         choose_candidate(job, upstreams, is_allowed, |upstream| {
-            is_repetition && !has_asked_peer && upstream.is_origin
+            (
+                is_repetition && !has_asked_peer && upstream.is_origin,
+                (job.priority == Priority::Rewind).then(|| count_rewind_batches(upstream)),
+            )
         })
     }
 
@@ -212,4 +215,14 @@ fn is_answering(upstream: &Upstream) -> bool {
 /// Each reason that holds makes the delay weaker evidence or less costly, and quadruples `wait`.
 fn extend_wait<const COUNT: usize>(wait: Duration, reasons: [bool; COUNT]) -> Duration {
     wait * 4u32.pow(reasons.into_iter().map(u32::from).sum())
+}
+
+/// Returns `usize::MAX` for an upstream that is to get rewinds only by its rank.
+fn count_rewind_batches(upstream: &Upstream) -> usize {
+    let is_local_parent = !upstream.spec.is_peer && !upstream.spec.is_remote;
+    let is_sound = upstream.health == Health::Healthy && !upstream.is_slow;
+    match is_local_parent && upstream.is_followed && is_sound {
+        true => upstream.count_rewinds() / REWIND_BATCH_SIZE,
+        false => usize::MAX,
+    }
 }
