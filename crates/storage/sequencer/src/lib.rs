@@ -19,6 +19,7 @@ mod recovery;
 pub mod sources;
 mod steering;
 pub mod text;
+mod version;
 mod window;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ pub use parts::{MAX_MSN, get_next_position};
 pub use recovery::derive_identifier;
 use serde::{Deserialize, Serialize};
 use steering::SteeringRamp;
+pub use version::RuleVersion;
 
 /// The largest number of streams in one cluster.
 pub const MAX_STREAMS: usize = 1024;
@@ -69,6 +71,8 @@ pub struct Sequencer {
     epoch_salt: u64,
     #[serde(default, skip_serializing_if = "text::TextTable::is_empty")]
     text: text::TextTable,
+    #[serde(default = "RuleVersion::get_unstated")]
+    rule_version: RuleVersion,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -99,6 +103,19 @@ pub struct StreamProgress {
 }
 
 impl Sequencer {
+    /// Returns an empty state that applies the rules of `rule_version`.
+    pub fn with_rule_version(rule_version: RuleVersion) -> Self {
+        Self {
+            rule_version,
+            ..Self::default()
+        }
+    }
+
+    /// The rules by which the next command is applied.
+    pub fn rule_version(&self) -> RuleVersion {
+        self.rule_version
+    }
+
     /// Returns the lease of the stream `epoch`.
     pub fn get_writer_lease(&self, epoch: Epoch) -> Option<&WriterLease> {
         Some(&self.streams.get(&epoch)?.lease)
