@@ -8,7 +8,7 @@ use livetier_timeline::{Epoch, Record, Stream, validate_name};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Outcome, Predecessor, Rejection, Sequencer, Tombstone,
+    Command, Outcome, Predecessor, Rejection, RuleVersion, Sequencer, Tombstone,
     definitions::needs_lease,
     editor::StreamState,
     get_next_position,
@@ -36,6 +36,8 @@ struct Access {
     overwrites: Option<Target>,
     /// It would replace a writer or a section with another.
     is_replacement: bool,
+    /// Only a revision tells it from a copy of the previous write to `overwrites`.
+    is_ambiguous: bool,
 }
 
 impl Sequencer {
@@ -70,21 +72,29 @@ impl Sequencer {
     }
 
     /// Applies `commands` in order, up to the first rejection. The result is that of the last one.
+    /// No part is committed if a later one fails `precondition`.
     pub fn apply_request(
         &mut self,
         precondition: Precondition,
         commands: &[Command],
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
+        let is_version_4 = self.rule_version >= RuleVersion::V4;
+        if is_version_4 {
+            self.check_request(precondition, commands)?;
+        }
         commands.iter().try_fold(Outcome::Unchanged, |_, command| {
             let name = command.get_stream_name().unwrap_or_default();
-            self.check_name(name, command, precondition)?;
-            let access = self.describe_access(name, command);
-            if !access.is_harmless {
-                self.check_access(name, &access, precondition.revision)?;
-            }
+            let access = self.check_command(command, precondition)?;
             self.names.revision += 1;
-            let result = self.apply_command(command, records);
+            let result = match command {
+                // A new term would disown the cues that the writer has sent since the first copy.
+                Command::Discontinuity { .. } if is_version_4 && access.is_harmless => {
+                    let next_msn = self.edit_stream(name, records)?.get_next_common_msn();
+                    Ok(Outcome::Discontinuity { next_msn })
+                }
+                _ => self.apply_command(command, records),
+            };
             match (&result, access.overwrites) {
                 (Ok(_), Some(target)) => {
                     self.names.record_write(name, target, access.is_replacement)
@@ -98,6 +108,41 @@ impl Sequencer {
             }
             result
         })
+    }
+
+    /// Refuses a revision that this history has not issued, and a batch in which any part fails
+    /// `precondition`. The earlier parts of a batch do not change the result for a later one.
+    fn check_request(
+        &mut self,
+        precondition: Precondition,
+        commands: &[Command],
+    ) -> Result<(), Rejection> {
+        if let Some(revision) = precondition.revision
+            && revision > self.names.revision
+        {
+            self.names.skip_past_revision(revision, self.epoch_salt);
+            return Err(Rejection::StaleRequest);
+        }
+        if let [Command::PutPart { .. }, _, ..] = commands {
+            for command in commands {
+                self.check_command(command, precondition)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_command(
+        &self,
+        command: &Command,
+        precondition: Precondition,
+    ) -> Result<Access, Rejection> {
+        let name = command.get_stream_name().unwrap_or_default();
+        self.check_name(name, command, precondition)?;
+        let access = self.describe_access(name, command);
+        if !access.is_harmless {
+            self.check_access(name, &access, precondition.revision)?;
+        }
+        Ok(access)
     }
 
     /// Refuses a command that could be meant for an earlier stream called `name`.
@@ -163,8 +208,10 @@ impl Sequencer {
             writer.replaced_at > 0
                 || stream.is_some_and(|stream| self.streams[&stream.epoch].has_restarted())
         };
+        let may_be_copy = access.is_ambiguous && self.rule_version >= RuleVersion::V4;
         let predecessor = match access.overwrites {
             _ if access.needs_writer && has_earlier_writer() => Predecessor::Writer,
+            Some(Target::Writer) if may_be_copy && writer.written_at > 0 => Predecessor::Writer,
             _ if section.replaced_at > 0 => Predecessor::Section,
             Some(Target::Section { .. }) if access.is_replacement => Predecessor::Section,
             Some(Target::Description(_)) if overwritten.written_at > 0 => Predecessor::Description,
@@ -247,6 +294,7 @@ fn describe_stream_access(stream: &Stream, state: &StreamState, command: &Comman
             access.is_replacement = !access.is_harmless
                 && (sections.any(|(sender, _)| Some(sender) != writer.as_ref())
                     || lease.writer.is_some() && lease.writer != *writer);
+            access.is_ambiguous = request_id.is_none();
             access.overwrites = Some(Target::Writer);
         }
         Command::PutTrack {

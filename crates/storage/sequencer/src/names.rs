@@ -5,18 +5,27 @@ use std::collections::BTreeMap;
 use livetier_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
-use crate::Tombstone;
+use crate::{RuleVersion, Tombstone, derive_identifier};
 
 /// Beyond this, the oldest write of a section is forgotten. Tracks keep fewer sections than that.
 const MAX_WRITES_PER_STREAM: usize = 2048;
 /// More than the requests that a forced recovery can lose.
 const GENERATION_REVISION_STEP: u64 = 1 << 40;
+/// A generation starts at a random offset below this, so that two recoveries of one backup do not
+/// issue the same revisions.
+const MAX_GENERATION_OFFSET: u64 = GENERATION_REVISION_STEP / 4;
+/// Limit what invalid revisions can do between two recoveries: see [`NameTable::skip_past_revision`].
+const MAX_SKIP_COUNT: u8 = 8;
+const MAX_SKIPPED_REVISIONS: u64 = 256 * GENERATION_REVISION_STEP;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NameTable {
     pub revision: u64,
     /// The revision of the latest forced recovery, or of the conversion of an older format.
     pub generation_start: u64,
+    /// The generations that [`Self::skip_past_revision`] has begun since the latest recovery.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skip_count: u8,
     /// None is ever removed, because a request can be delayed for any time. The steering policy has
     /// the empty name.
     entries: BTreeMap<String, NameEntry>,
@@ -68,9 +77,24 @@ impl NameTable {
     }
 
     /// Makes all revisions stale that were read before a forced recovery.
-    pub fn begin_generation(&mut self) {
-        self.revision += GENERATION_REVISION_STEP;
+    pub fn begin_generation(&mut self, seed: u64, rule_version: RuleVersion) {
+        self.revision = match rule_version {
+            RuleVersion::V3 => self.revision + GENERATION_REVISION_STEP,
+            RuleVersion::V4 => {
+                (self.revision + 1).next_multiple_of(GENERATION_REVISION_STEP)
+                    + derive_identifier(self.revision, seed) % MAX_GENERATION_OFFSET
+            }
+        };
         self.generation_start = self.revision;
+    }
+
+    /// Begins a generation above `revision`, which a lost history has issued. Its client sends the
+    /// highest revision that it has seen, so all its requests would otherwise be stale.
+    pub fn skip_past_revision(&mut self, revision: u64, seed: u64) {
+        if self.skip_count < MAX_SKIP_COUNT && revision - self.revision <= MAX_SKIPPED_REVISIONS {
+            (self.revision, self.skip_count) = (revision, self.skip_count + 1);
+            self.begin_generation(seed, RuleVersion::V4);
+        }
     }
 
     pub fn record_creation(&mut self, name: &str) {

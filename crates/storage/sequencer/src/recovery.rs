@@ -17,8 +17,9 @@ impl Sequencer {
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn begin_incarnation(&mut self, id: Incarnation, previous_cluster: u64, is_forced: bool) {
         if is_forced {
-            self.names.begin_generation();
+            self.names.begin_generation(id.0, self.rule_version);
         }
+        self.names.skip_count = 0;
         self.sources.record_recovery();
         self.epoch_salt = id.0;
         self.timeline.begin_incarnation(id, previous_cluster);
@@ -38,7 +39,8 @@ impl Sequencer {
     ///
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn renew_epochs(&mut self, seed: u64) {
-        self.names.begin_generation();
+        self.names.begin_generation(seed, self.rule_version);
+        self.names.skip_count = 0;
         self.sources.record_recovery();
         self.epoch_salt = seed;
         self.timeline.clear_forks();

@@ -190,7 +190,11 @@ async fn resume_padded_track(proposer: &Proposer, path: &PartPath) -> IngestResu
             track: path.track.clone(),
             msn: path.msn,
         };
-        proposer.commit_request(vec![command]).await?;
+        match proposer.commit_request(vec![command]).await {
+            // The reply remains the conflict, because earlier parts of the batch may be committed.
+            Ok(_) | Err(IngestError::Rejected(_)) => {}
+            Err(error) => return Err(error),
+        }
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Requests that could be delayed copies.
 
-use livetier_sequencer::{Precondition, Predecessor};
+use livetier_sequencer::{Precondition, Predecessor, RuleVersion};
+use livetier_timeline::Incarnation;
 
 use super::*;
 
@@ -326,4 +327,109 @@ fn copy_does_not_restore_an_earlier_steering_policy() {
     fixture.send_request(NONE, &first).unwrap();
     fixture.commit_requests(&[second]);
     fixture.assert_refusals(&[first], earlier, Predecessor::SteeringPolicy);
+}
+
+#[test]
+fn copy_of_the_discontinuity_before_the_first_part_does_not_cut_the_stream() {
+    let mut fixture = Fixture::default();
+    fixture.commit_requests(&[create_creation(STREAM)]);
+    let (earlier, discontinuity) = (
+        fixture.read_revision(),
+        create_discontinuity(None, Some("a")),
+    );
+    for command in [&discontinuity, &create_init("first"), &create_part(0, 0)] {
+        fixture.send_request(NONE, command).unwrap();
+    }
+    fixture.assert_refusals(&[discontinuity], earlier, Predecessor::Writer);
+    let restart = create_discontinuity(Some(1), Some("a"));
+    fixture.send_request(NONE, &restart).unwrap();
+}
+
+#[test]
+fn repeated_discontinuity_keeps_the_term_of_its_writer() {
+    for (rule_version, expected_term) in [(RuleVersion::V3, 2), (RuleVersion::V4, 1)] {
+        let mut fixture = Fixture {
+            sequencer: Sequencer::with_rule_version(rule_version),
+            ..Fixture::default()
+        };
+        fixture.commit_requests(&[create_creation(STREAM), create_init("first")]);
+        fixture.commit_requests(&[create_part(0, 0)]);
+        let (earlier, discontinuity) = (fixture.read_revision(), create_discontinuity(None, None));
+        for _repetition in 0..2 {
+            let outcome = fixture.send_request(earlier, &discontinuity);
+            assert_eq!(outcome, Ok(Outcome::Discontinuity { next_msn: 1 }));
+        }
+        let stream = fixture.sequencer.timeline().find_stream(STREAM).unwrap();
+        let lease = fixture.sequencer.get_writer_lease(stream.epoch).unwrap();
+        assert_eq!(lease.writer_term, expected_term);
+    }
+}
+
+#[test]
+fn batch_that_fails_its_precondition_commits_no_part() {
+    let (mut fixture, earlier) = start_stream(1);
+    fixture.commit_requests(&[create_init("second")]);
+    let (batch, previous) = (
+        [create_part(0, 1), create_part(1, 0)],
+        fixture.sequencer.clone(),
+    );
+    let required = Rejection::PreconditionRequired(Predecessor::Section);
+    for (precondition, expected) in [(NONE, required), (earlier, Rejection::StaleRequest)] {
+        let result = (fixture.sequencer).apply_request(precondition, &batch, &mut Vec::new());
+        assert_eq!(result, Err(expected));
+        assert!(fixture.sequencer == previous);
+    }
+    let current = fixture.read_revision();
+    let result = (fixture.sequencer).apply_request(current, &batch, &mut Vec::new());
+    assert!(matches!(result, Ok(Outcome::PartCommitted(_))));
+}
+
+/// Returns a copy of `backup` after a recovery for each of `seeds`.
+fn restore_backup(backup: &Fixture, seeds: std::ops::Range<u64>) -> Fixture {
+    let mut sequencer = backup.sequencer.clone();
+    for seed in seeds {
+        match seed % 2 {
+            0 => sequencer.renew_epochs(seed),
+            _ => sequencer.begin_incarnation(Incarnation(seed), 1, true),
+        }
+    }
+    Fixture {
+        sequencer,
+        ..Fixture::default()
+    }
+}
+
+#[test]
+fn revision_of_an_abandoned_history_is_stale_and_its_client_continues() {
+    let (backup, _) = start_stream(1);
+    for seed in 0..30 {
+        let mut abandoned = restore_backup(&backup, seed..seed + 1 + seed % 3);
+        abandoned.commit_requests(&vec![create_init("first"); 10]);
+        let delayed = abandoned.read_revision();
+        let mut fixture = restore_backup(&backup, seed + 100..seed + 101);
+        fixture.commit_requests(&[create_deletion(STREAM), create_creation(STREAM)]);
+        // The new history issues more revisions than the abandoned one.
+        for _repetition in 0..20 {
+            let result = fixture.send_request(delayed, &create_deletion(STREAM));
+            assert_eq!(result, Err(Rejection::StaleRequest), "seed {seed}");
+            fixture.commit_requests(&[create_init("second")]);
+        }
+        assert!(fixture.read_revision().revision > delayed.revision);
+    }
+}
+
+#[test]
+fn invalid_revisions_make_other_requests_stale_only_a_few_times() {
+    let (mut fixture, _) = start_stream(1);
+    let mut count_interruptions = |lead: u64| {
+        let is_interrupted = |_: &u32| {
+            let current = fixture.read_revision();
+            let revision = current.revision.map(|value| value.saturating_add(lead));
+            let result = fixture.send_request(Precondition { revision, ..NONE }, &create_end());
+            assert_eq!(result, Err(Rejection::StaleRequest));
+            fixture.send_request(current, &create_part(0, 0)).is_err()
+        };
+        (0..100).filter(is_interrupted).count()
+    };
+    assert_eq!([u64::MAX, 1].map(&mut count_interruptions), [0, 8]);
 }
