@@ -43,7 +43,8 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
     let stream = request.authorize_publisher().await?;
     request.reject_query()?;
     let body = request.read_body(MAX_HEADER_BYTES + MAX_PART_BYTES as usize);
-    let (append, bodies) = parse_append(body.await?).map_err(IngestError::from_invalid_input)?;
+    let (mut append, bodies) =
+        parse_append(body.await?).map_err(IngestError::from_invalid_input)?;
     let (origin, start) = (&request.origin, Instant::now());
     if append.stream != stream {
         return Err(IngestError::from_invalid_input(format!(
@@ -54,10 +55,15 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
     let id = origin
         .require_quorum(origin.log.create_proposal_id())
         .await?;
-    if !append.is_synchronized() {
+    // `sent_at_us` raises the clock of all streams.
+    let may_raise_clock = request.can_publish_all_streams();
+    if !(append.is_synchronized() && may_raise_clock) {
         (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
     }
     check_clock(origin, &append)?;
+    if !may_raise_clock {
+        append.sent_at_us = append.sent_at_us.min(origin.read_minimum_time_us());
+    }
     let command = Command::Source(Box::new(SourceCommand::Append {
         request: append.clone(),
         received_at_us: origin.read_minimum_time_us(),

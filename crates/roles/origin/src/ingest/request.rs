@@ -5,7 +5,7 @@ use std::{convert::Infallible, str::FromStr, sync::Arc};
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use bytes::Bytes;
 use http::HeaderName;
-use livetier_node::{InvalidToken, Permission, extract_token};
+use livetier_node::{InvalidToken, Permission, TokenScope, extract_token};
 use livetier_sequencer::{Command, Outcome, Precondition};
 use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -70,6 +70,21 @@ impl IngestRequest {
             .iter()
             .any(|entry| entry.matches_token(&token));
         is_valid.then_some(()).ok_or(InvalidToken)
+    }
+
+    /// Whether the request has an ingest token that is not limited to some streams.
+    pub fn can_publish_all_streams(&self) -> bool {
+        let (token, config) = (
+            extract_token(&self.head.headers),
+            self.origin.context.config(),
+        );
+        (config.tokens.iter())
+            .filter(|entry| entry.scope == TokenScope::Ingest && entry.streams.is_none())
+            .any(|entry| {
+                token
+                    .as_ref()
+                    .is_some_and(|token| entry.matches_token(token))
+            })
     }
 
     pub async fn parse_stream_name(&mut self) -> IngestResult<String> {
