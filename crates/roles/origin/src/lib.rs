@@ -32,7 +32,6 @@ use ingest::StreamAdmission;
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
-use livetier_timeline::Checksum;
 use log::{Driver, LogLimits, PositionFile, ReplicatedLog};
 use metrics::Metrics;
 use parts::{LocalParts, RepairQueue, WriteBatcher};
@@ -56,13 +55,15 @@ pub async fn run(context: NodeContext) -> Result<()> {
     allocator::return_freed_memory();
     let is_copy = log::is_copied_directory(&data_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot read the stamp of data_dir"));
-    let is_reported_copy = is_copy.unwrap_or(true) && driver.mark_copied_disk();
+    if is_copy.unwrap_or(true) {
+        driver.mark_copied_disk();
+    }
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();
     let replication = bind_listener(origin.context.node().replication.as_ref())?;
     tasks.spawn(peers::serve_peers(origin.clone(), replication));
-    tasks.spawn(log::update_stamp(origin.clone(), is_reported_copy));
+    tasks.spawn(log::update_stamp(origin.clone()));
     for task in origin.create_background_tasks() {
         tasks.spawn(task);
     }
@@ -110,9 +111,9 @@ impl Origin {
         };
         let store = Store::open(&data_dir.join("parts"), options)?;
         File::open(data_dir)?.sync_all()?;
-        let position_file = PositionFile::open(&get_position_path(&context, &*host))
+        let directory = host.get_runtime_directory();
+        let position_file = PositionFile::open(&directory, context.node(), host.generate_seed())
             .inspect_err(|error| {
-                let directory = host.get_runtime_directory();
                 tracing::warn!(%error, ?directory, "cannot store the log's position, so a restart will wait for both peers");
             })
             .ok();
@@ -126,6 +127,7 @@ impl Origin {
             host.generate_seed(),
             disk,
             position_file,
+            log::has_restore_marker(data_dir),
             limits,
         )?;
         store.set_log_reserve(driver.get_snapshot_bytes());
@@ -161,10 +163,11 @@ impl Origin {
         }
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 8] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 9] {
         [
             peers::stream_messages(self.clone()).boxed(),
             log::pack_pages(self.clone()).boxed(),
+            log::watch_restore_marker(self.clone()).boxed(),
             parts::repair_parts(self.clone()).boxed(),
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),
@@ -177,15 +180,7 @@ impl Origin {
 
 /// Returns the file in which the origin of `context` keeps its log's position until the next reboot.
 pub fn find_position_file(context: &NodeContext) -> PathBuf {
-    get_position_path(context, context)
-}
-
-fn get_position_path(context: &NodeContext, host: &dyn Host) -> PathBuf {
-    let node = context.node();
-    let data_dir = std::path::absolute(&node.data_dir).unwrap_or(node.data_dir.clone());
-    let checksum = Checksum::compute(data_dir.as_os_str().as_encoded_bytes());
-    host.get_runtime_directory()
-        .join(format!("{}-{checksum}.v2", node.name))
+    log::get_position_path(&context.get_runtime_directory(), context.node())
 }
 
 /// Starts the listeners for publishers and shields. Each ends when it has drained after shutdown.

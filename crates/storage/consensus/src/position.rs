@@ -35,6 +35,19 @@ impl DiskPosition {
     /// The length of the result of [`Self::encode`]. It exceeds that of the longest frame.
     pub const ENCODED_BYTES: usize = 1024;
 
+    /// Orders the positions of one replica within one history.
+    pub fn get_progress(&self) -> (u64, LogId) {
+        (self.term, self.last)
+    }
+
+    /// Returns a position that can still show a disk to be old, but no longer to be current.
+    pub fn without_proof(self) -> Self {
+        Self {
+            lineages: Default::default(),
+            ..self
+        }
+    }
+
     /// Returns the stored form.
     pub fn encode(&self) -> Vec<u8> {
         let mut encoded = Vec::new();

@@ -17,14 +17,16 @@ use std::{
 use anyhow::Result;
 pub(crate) use driver::Driver;
 use driver::Input;
-use livetier_consensus::{Disk, Envelope, Phase, Replica, ReplicaId, ReplicaStatus};
+use livetier_consensus::{Disk, DiskPosition, Envelope, Phase, Replica, ReplicaId, ReplicaStatus};
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-pub(crate) use position::PositionFile;
+pub(crate) use position::{PositionFile, get_position_path};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub(crate) use snapshots::{LogLimits, pack_pages};
-pub(crate) use stamp::{is_copied_directory, update_stamp};
+pub(crate) use stamp::{
+    has_restore_marker, is_copied_directory, update_stamp, watch_restore_marker,
+};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},
@@ -52,6 +54,8 @@ pub(crate) struct ReplicatedLog {
     /// Set `write_delay` after `synchronized`.
     writable: SetOnce<()>,
     write_delay: Duration,
+    /// The operator had reported a restore before the start, so the recovery has accounted for it.
+    is_restored: bool,
     is_readable: AtomicBool,
     barrier_time: Mutex<Option<Instant>>,
     inputs: mpsc::Sender<Input>,
@@ -73,6 +77,7 @@ impl ReplicatedLog {
         seed: u64,
         disk: Disk,
         position_file: Option<PositionFile>,
+        is_restored: bool,
         limits: LogLimits,
     ) -> Result<(Self, Driver)> {
         let snapshot = disk.read_snapshot()?;
@@ -97,8 +102,13 @@ impl ReplicatedLog {
             state.apply_entry(id, &entry, &mut Vec::new())?;
         }
         replica.set_cluster(state.predict_identity(replica.iter_unapplied()));
-        let position = position_file.as_ref().and_then(PositionFile::get_position);
-        let has_rebooted = position.is_none() && replica.get_status().term > 0;
+        let mut position = position_file.as_ref().and_then(PositionFile::get_position);
+        if is_restored {
+            position = position.map(DiskPosition::without_proof);
+            replica.mark_restored_disk();
+        }
+        let is_continued = position_file.as_ref().is_some_and(|file| file.is_continued);
+        let has_rebooted = !is_continued && replica.get_status().term > 0;
         if let Some(position) = position
             && !replica.prove_disk(position)
         {
@@ -114,6 +124,7 @@ impl ReplicatedLog {
             synchronized: SetOnce::new(),
             writable: SetOnce::new(),
             write_delay: REBOOT_WRITE_DELAY * u32::from(has_rebooted),
+            is_restored,
             is_readable: AtomicBool::new(false),
             barrier_time: Mutex::default(),
             inputs,

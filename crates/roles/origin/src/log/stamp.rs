@@ -35,11 +35,13 @@ struct FileTimes {
     file_identity: u64,
 }
 
+/// Whether the operator has reported that `data_dir` is a restored snapshot.
+pub(crate) fn has_restore_marker(data_dir: &Path) -> bool {
+    data_dir.join(MARKER_PATH).exists()
+}
+
 /// Whether another program has written the files of `data_dir`. Without a stamp, nothing shows that.
 pub(crate) fn is_copied_directory(data_dir: &Path) -> io::Result<bool> {
-    if data_dir.join(MARKER_PATH).try_exists()? {
-        return Ok(true);
-    }
     let mut file = match File::open(data_dir.join(STAMP_PATH)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         result => result?,
@@ -55,12 +57,10 @@ pub(crate) fn is_copied_directory(data_dir: &Path) -> io::Result<bool> {
 }
 
 /// Keeps the stamp current. It begins once the log is, so that a restart cannot hide a restore.
-/// `is_reported_copy` states that the recovery has treated `data_dir` as a copy.
-pub(crate) async fn update_stamp(origin: Arc<Origin>, is_reported_copy: bool) {
+pub(crate) async fn update_stamp(origin: Arc<Origin>) {
     origin.log.wait_until_synchronized().await;
-    let (mut has_failed, mut is_marker_handled) = (false, is_reported_copy);
+    let mut has_failed = false;
     loop {
-        is_marker_handled = handle_marker(&origin, is_marker_handled).await;
         let write = |origin: &Origin| write_stamp(&origin.context.node().data_dir);
         // An outdated stamp can only cause needless new epochs.
         let result = origin.run_blocking(write).await;
@@ -74,13 +74,21 @@ pub(crate) async fn update_stamp(origin: Arc<Origin>, is_reported_copy: bool) {
     }
 }
 
+/// Removes the marker once the log is current. One that is created after the start renews the epochs.
+pub(crate) async fn watch_restore_marker(origin: Arc<Origin>) {
+    origin.log.wait_until_synchronized().await;
+    let mut is_handled = origin.log.is_restored;
+    loop {
+        is_handled = handle_marker(&origin, is_handled).await;
+        sleep(WRITE_INTERVAL).await;
+    }
+}
+
 /// Removes the marker, and first renews the epochs unless it `is_handled`. Returns whether it remains.
 async fn handle_marker(origin: &Arc<Origin>, is_handled: bool) -> bool {
     let get_path = |origin: &Origin| origin.context.node().data_dir.join(MARKER_PATH);
-    if !origin
-        .run_blocking(move |origin| get_path(origin).exists())
-        .await
-    {
+    let has_marker = |origin: &Origin| has_restore_marker(&origin.context.node().data_dir);
+    if !origin.run_blocking(has_marker).await {
         return false;
     }
     let cluster = origin.log.read_state().cluster;

@@ -261,6 +261,13 @@ impl LocalParts {
         pins.shrink_to(capacity);
     }
 
+    pub(super) fn shorten_pins(&self, max_until_ms: u64) {
+        for pin in self.pins.lock().values_mut() {
+            pin.until_ms = pin.until_ms.min(max_until_ms);
+            pin.synced_until_ms = pin.synced_until_ms.min(max_until_ms);
+        }
+    }
+
     pub(super) fn list_pinned_parts(&self) -> Vec<Checksum> {
         self.pins.lock().keys().copied().collect()
     }

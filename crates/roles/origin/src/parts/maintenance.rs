@@ -1,12 +1,12 @@
 //! The background scrub, and the deletion of parts that no record names.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::{iter, mem, sync::Arc, time::Duration};
 
 use livetier_store::ScanCursor;
 use livetier_timeline::Checksum;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Origin, allocator::release_free_pages};
+use crate::{Origin, allocator::release_free_pages, log::MAX_QUORUM_TIMEOUT};
 
 /// The shortest interval. That of a large store is longer.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(4);
@@ -72,7 +72,8 @@ async fn verify_all_parts(origin: &Arc<Origin>) {
 /// Reclaims the space of expired parts, deleted streams and uploads that did not commit.
 pub(crate) async fn collect_garbage(origin: Arc<Origin>) {
     // Pins are not stored. Those of the previous process expire no later than a new one would.
-    let pinned_until_ms = origin.log.create_proposal_id().await.expires_at_ms;
+    let mut pinned_until_ms = origin.log.create_proposal_id().await.expires_at_ms;
+    let mut previous_clock_ms = origin.log.read_state().clock_ms;
     let mut collected_at = Instant::now();
     loop {
         sleep(COLLECTION_INTERVAL).await;
@@ -80,6 +81,9 @@ pub(crate) async fn collect_garbage(origin: Arc<Origin>) {
             let state = origin.log.read_state();
             (state.cluster.is_some(), state.clock_ms)
         };
+        if clock_ms < mem::replace(&mut previous_clock_ms, clock_ms) {
+            pinned_until_ms = shorten_abandoned_pins(&origin).await;
+        }
         let elapsed = collected_at.elapsed();
         let collect = move |origin: &Origin| {
             origin.parts.expire_pins(clock_ms);
@@ -99,6 +103,16 @@ pub(crate) async fn collect_garbage(origin: Arc<Origin>) {
             tracing::warn!(%error, "cannot reclaim disk space");
         }
     }
+}
+
+/// Ends the pins of a history that a recovery has replaced by one with an earlier clock, which may
+/// not reach them for days. Returns when a new pin would expire.
+async fn shorten_abandoned_pins(origin: &Origin) -> u64 {
+    origin.log.wait_until_current().await;
+    let expires_at_ms = origin.log.generate_proposal_id().expires_at_ms;
+    // The margin covers the pins of the new history that have arrived since the read began.
+    (origin.parts).shorten_pins(expires_at_ms + MAX_QUORUM_TIMEOUT.as_millis() as u64);
+    expires_at_ms
 }
 
 /// Returns the checksums of each batch of the scrub, and the cost of reading them in bytes.

@@ -13,11 +13,11 @@ use std::{
 };
 
 use futures::future::join_all;
-use livetier_timeline::{Checksum, Epoch};
+use livetier_timeline::Checksum;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::references::{PartReference, TrackParts};
+use super::references::PartReference;
 use crate::{Origin, peers::Urgency};
 
 /// A part is checked this long after its commit, when the third copy has normally arrived.
@@ -255,9 +255,8 @@ fn is_missing(origin: &Origin, part: &PartReference) -> bool {
 
 /// Returns all missing parts, ordered so that those nearest to their live edge come last.
 fn list_missing_parts(origin: &Origin) -> Vec<MissingPart> {
-    let is_current = |track: &TrackParts| !matches!(track, TrackParts::Published(key, _) if is_superseded(origin, key.epoch));
     let (mut tracks, mut total_count) = (Vec::new(), 0);
-    let checksums = origin.iter_tracks().filter(is_current).flat_map(|track| {
+    let checksums = origin.iter_tracks().flat_map(|track| {
         let (checksums, start) = (track.list_checksums(), total_count);
         total_count += checksums.len();
         tracks.push((track, start..total_count));
@@ -297,13 +296,4 @@ fn group_references(references: Vec<PartReference>) -> Vec<MissingPart> {
     }
     parts.reverse();
     parts
-}
-
-/// Whether the stream's parts are also those of a later epoch.
-fn is_superseded(origin: &Origin, epoch: Epoch) -> bool {
-    let state = origin.log.read_state();
-    let timeline = state.sequencer.timeline();
-    timeline
-        .get_stream(epoch)
-        .is_some_and(|stream| timeline.is_superseded(stream))
 }

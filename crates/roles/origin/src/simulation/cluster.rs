@@ -41,6 +41,8 @@ pub struct Cluster {
     pub loss: Option<Loss>,
     pub publishers: Process,
     pub ingest_token: String,
+    /// The directory of the configuration.
+    pub directory: PathBuf,
     acknowledgements: mpsc::UnboundedReceiver<AcknowledgedPart>,
     store_options: Options,
     started_at: Instant,
@@ -63,7 +65,7 @@ pub struct Machine {
     pub clock_error_s: u32,
     /// The stamp shows at the next start that the files were copied.
     pub is_copy: bool,
-    runtime_directory: PathBuf,
+    pub runtime_directory: PathBuf,
     context: NodeContext,
     pub origin: Option<Arc<Origin>>,
 }
@@ -94,6 +96,7 @@ impl Cluster {
             loss: None,
             publishers: Process::default(),
             ingest_token: config.read_token(TokenScope::Ingest)?,
+            directory: directory.into(),
             acknowledgements,
             started_at: Instant::now(),
             store_options,
@@ -320,6 +323,17 @@ impl Machine {
             context,
             origin: None,
         }
+    }
+
+    /// Has the next start load its configuration from `directory`.
+    pub fn load_config(&mut self, directory: &Path) -> Result<()> {
+        let name = &self.context.node().name;
+        self.context = NodeContext::load(&directory.join(CONFIG_FILE_NAME), name)?;
+        Ok(())
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.context.node().data_dir.clone()
     }
 
     /// Deletes the files that do not outlive a power cut.

@@ -60,13 +60,21 @@ impl Replica {
 
     /// Reports that another program has written the disk's files. Two such disks are evidence of lost
     /// entries. Call it after [`Self::prove_disk`]. Returns false, and has no effect, if a position
-    /// shows what the disk must have.
+    /// shows that the disk is current, or which entries it lacks.
     pub fn mark_copied_disk(&mut self) -> bool {
-        let is_copy = self.get_disk_position().is_none();
-        if let Some(recovery) = &mut self.recovery {
-            recovery.is_copy = is_copy;
+        let is_copy = !self.is_disk_proven()
+            && (self.recovery.as_ref()).is_some_and(|recovery| recovery.proof.lost_entry.is_none());
+        if is_copy {
+            self.mark_restored_disk();
         }
         is_copy
+    }
+
+    /// Like [`Self::mark_copied_disk`], whatever the position shows.
+    pub fn mark_restored_disk(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.is_copy = true;
+        }
     }
 
     /// Whether this replica may vote and accept entries.
