@@ -6,7 +6,9 @@ use livetier_timeline::{
     Record, StreamDefinition, SupersededTrack, TrackDefinition, TrackId, TrackKind,
 };
 
-use crate::{Conflict, Outcome, Rejection, editor::StreamEditor, parts::validate_size};
+use crate::{
+    Conflict, Outcome, Rejection, RuleVersion, editor::StreamEditor, parts::validate_size,
+};
 
 /// Limits the earlier descriptions within a stream's window, which every cold node loads.
 pub(crate) const MAX_SUPERSEDED_TRACKS: u64 = 256;
@@ -66,19 +68,28 @@ impl StreamEditor<'_> {
             .tracks
             .iter()
             .filter_map(|track| track.first_msn())
-            .min();
+            .min()
+            .unwrap_or(0);
         let track = TrackId(self.state.tracks.len() as u8);
+        let from_msn = from_msn.map_or(u64::MAX, |msn| {
+            msn.max(self.state.lease.first_msn.unwrap_or(0))
+        });
+        let gap_end_msn = self.get_live_msn().min(from_msn);
+        // The window and the number of tracks bound these gaps, so they need no budget.
+        let exempt_count = match self.rule_version >= RuleVersion::V4 && !definition.is_text(track)
+        {
+            true => (gap_end_msn.saturating_sub(first_msn)).min(count_window_segments(&definition)),
+            false => 0,
+        };
         if !definition.is_text(track) {
             self.check_gap_budget(
-                self.count_missing_segments(next_msn) + (next_msn - first_msn.unwrap_or(0)),
+                self.count_missing_segments(next_msn) + (next_msn - first_msn - exempt_count),
             )?;
         }
         self.emit_definition(definition, self.list_superseded_tracks());
         self.state.tracks.push(Default::default());
-        let from_msn = from_msn.map_or(u64::MAX, |msn| {
-            msn.max(self.state.lease.first_msn.unwrap_or(0))
-        });
-        self.declare_gaps(track, self.get_live_msn().min(from_msn));
+        self.declare_gaps(track, gap_end_msn);
+        self.state.recent_gap_count = self.state.recent_gap_count.saturating_sub(exempt_count);
         Ok(())
     }
 
@@ -149,6 +160,13 @@ impl StreamEditor<'_> {
             superseded_tracks: superseded.into(),
         });
     }
+}
+
+/// Returns the most segments that a track retains in real time, if they have half their nominal duration.
+fn count_window_segments(definition: &StreamDefinition) -> u64 {
+    let nominal_us =
+        (definition.segment_duration_us).map_or(definition.target_duration_us(), u64::from);
+    2 * definition.window_us() / nominal_us
 }
 
 /// A captioner that names no writer may describe a text track, whoever writes the audio and video.

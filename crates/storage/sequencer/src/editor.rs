@@ -9,7 +9,9 @@ use livetier_timeline::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Conflict, Outcome, Rejection, WriterLease, get_next_position, sources::Publication};
+use crate::{
+    Conflict, Outcome, Rejection, RuleVersion, WriterLease, get_next_position, sources::Publication,
+};
 
 /// Applies records to the timeline and collects them for the feed.
 pub(crate) struct Recorder<'a> {
@@ -22,6 +24,7 @@ pub(crate) struct StreamEditor<'a> {
     pub epoch: Epoch,
     pub state: &'a mut StreamState,
     pub clock_ms: u64,
+    pub rule_version: RuleVersion,
     pub recorder: Recorder<'a>,
 }
 

@@ -11,7 +11,7 @@ use crate::{Conflict, Outcome, Rejection, WriterLease, editor::StreamEditor, get
 const MIN_SILENCE_MS: u64 = 6000;
 const MAX_DISCONTINUITY_REQUESTS: usize = 1024;
 /// The gaps that a stream may cause faster than real time. It bounds the work of one command.
-const GAP_BUDGET: u64 = 65_536;
+pub(crate) const GAP_BUDGET: u64 = 65_536;
 /// Each gap may consult every track, so the product of the two counts is limited as well.
 const MAX_GAP_LOOKUPS: u64 = 1 << 20;
 /// Each track earns one gap in this time, which is the shortest `segment_duration_us`.

@@ -424,6 +424,7 @@ impl Sequencer {
                 .get_mut(&epoch)
                 .expect("a stream and its state are created and deleted together"),
             clock_ms: self.clock_ms,
+            rule_version: self.rule_version,
             recorder: Recorder {
                 timeline: &mut self.timeline,
                 records,

@@ -1,8 +1,12 @@
 //! Runs whose tracks differ from the stream's.
 
+use livetier_sequencer::Command;
+use livetier_timeline::{Epoch, Position};
+
 use crate::{
     encoder::{Encoder, SECOND, create_encoder, create_track},
-    fixture::run_encoders,
+    fixture::{Fixture, STREAM, run_encoders},
+    operators::put_part,
 };
 
 /// Names the tracks by index, as ffmpeg does. A format is a resolution or a language.
@@ -99,4 +103,31 @@ fn new_resolution_is_described_from_its_first_segment() {
         Some("1280x720")
     );
     assert_eq!(stream.superseded_tracks[0].end_msn, 6);
+}
+
+/// Creates the stream with the track `v0`, and `segment_count` segments of a direct writer.
+pub fn create_history(fixture: &mut Fixture, window_s: u32, segment_count: u64) {
+    let upload = create_encoder("D", "g1", 0..400).list_uploads(0).remove(0);
+    let definition = serde_json::json!({
+        "target_duration_s": 2, "part_target_s": 0.4, "segment_duration_us": 2_000_000,
+        "window_s": window_s, "tracks": [upload.description],
+    });
+    let creation = Command::CreateStream {
+        stream: STREAM.into(),
+        definition: serde_json::from_value(definition).unwrap(),
+        epoch: Epoch(1),
+    };
+    fixture.apply(creation).unwrap();
+    for msn in 0..segment_count {
+        put_part(fixture, Position { msn, part: 0 }, &upload.part).unwrap();
+    }
+}
+
+#[test]
+fn tracks_are_added_to_a_full_window_of_a_day() {
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 4000..12_000)]);
+    create_history(&mut fixture, 86_400, 43_000);
+    fixture.run_until(13 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert_eq!(fixture.get_track("v1").segments().len(), 43_004);
 }

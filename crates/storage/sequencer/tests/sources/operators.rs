@@ -24,7 +24,7 @@ fn create_discontinuity(writer: Option<&str>) -> Command {
     }
 }
 
-fn put_part(
+pub fn put_part(
     fixture: &mut Fixture,
     position: Position,
     part: &SourcePart,

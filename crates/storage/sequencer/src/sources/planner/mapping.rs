@@ -10,6 +10,7 @@ use livetier_timeline::{
 use super::{Decision, Planner};
 use crate::{
     definitions::{MAX_SUPERSEDED_TRACKS, differs_only_in_measurements},
+    gaps::GAP_BUDGET,
     sources::{
         Action, Recording, Source,
         publication::{Grid, Publication},
@@ -237,7 +238,14 @@ impl Planner<'_> {
                 from_msn,
             })
         });
-        actions.collect()
+        // Each new track gets a gap for every segment, which bounds their number in one command.
+        let segment_counts = self
+            .stream
+            .tracks
+            .iter()
+            .map(|track| track.segments().len());
+        let track_count = GAP_BUDGET as usize / segment_counts.max().unwrap_or(0).max(1);
+        actions.take(track_count.max(1)).collect()
     }
 
     /// Keeps what the encoder no longer states, and measurements that are still nearly true.
