@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::PROGRAM;
 
 const HEADER: &str = "livetier-protocol";
-const NEWER_SHIELD_REFUSAL: &str = "protocol version 4-5 is supported, but the peer states \"3\"";
+const NEWER_SHIELD_REFUSAL: &str = "protocol version 5-6 is supported, but the peer states \"3-4\"";
 
 #[tokio::test]
 async fn origin_and_shield_select_a_common_version_or_log_both_ranges() {
@@ -25,13 +25,17 @@ async fn origin_and_shield_select_a_common_version_or_log_both_ranges() {
         let transport = context.tls().connect_peer(socket, &node.identity()).await;
         let (mut client, driver) = h2::client::handshake(transport.unwrap()).await.unwrap();
         tokio::spawn(driver);
-        for (versions, expected) in [("2-9", (200, Some("3"))), ("1-2", (426, None))] {
+        for (versions, expected) in [
+            ("2-9", (200, Some("4"))),
+            ("3", (200, Some("3"))),
+            ("1-2", (426, None)),
+        ] {
             let request = Request::post("https://livetier/v1/probes");
             assert_response(&mut client, request.header(HEADER, versions), expected).await;
         }
 
         let expected =
-            format!(r#"{caller}: protocol version 3 is supported, but the peer states \"1-2\""#);
+            format!(r#"{caller}: protocol version 3-4 is supported, but the peer states \"1-2\""#);
         wait_until(&format!("{server} logs {expected}"), async || {
             cluster
                 .spec(server)
@@ -55,8 +59,9 @@ async fn origin_selects_a_common_version_and_refuses_older_peers() {
     tokio::spawn(driver);
     let offer_versions = |versions| Request::get("https://origin/version").header(HEADER, versions);
     for (request, expected) in [
-        (offer_versions("3-9"), (200, Some("3"))),
-        (offer_versions("4-9"), (426, Some("3"))),
+        (offer_versions("3"), (200, Some("3"))),
+        (offer_versions("3-9"), (200, Some("4"))),
+        (offer_versions("5-9"), (426, Some("3-4"))),
         (Request::post("https://origin/v1/messages"), (426, None)),
         (Request::get("https://origin/v1/snapshot"), (426, None)),
         (Request::get("https://origin/v2"), (426, None)),

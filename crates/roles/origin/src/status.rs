@@ -7,7 +7,7 @@ use livetier_node::status::{NodeStatus, ReplicationStatus};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::{Origin, encoders::list_live_streams};
+use crate::{Origin, encoders::list_live_streams, peers::describe_upgrade};
 
 pub(crate) const WAITING_PHASES: [Phase; 2] = [Phase::AwaitingPeers, Phase::MajorityLost];
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
@@ -97,6 +97,7 @@ fn fill_report(origin: &Origin, report: &mut NodeStatus) {
         stored_bytes: metrics.stored_bytes.get() as u64,
     });
     report.warnings.extend(list_warnings(origin, &status));
+    report.notes.extend(describe_upgrade(origin, &status));
 }
 
 fn format_phase(phase: Phase) -> &'static str {

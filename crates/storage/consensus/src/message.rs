@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use livetier_encoding::protocol::VERSION_3;
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, LogId, history::HistorySummary, position::Lineage};
@@ -49,7 +50,14 @@ pub struct Envelope {
     pub(crate) history: HistorySummary,
     /// The sender's term.
     pub(crate) term: u64,
+    /// The highest protocol version of the sender. A replica of version 3 omits it, also when it forwards.
+    #[serde(default = "get_unstated_version")]
+    pub(crate) version: u16,
     pub(crate) message: Message,
+}
+
+fn get_unstated_version() -> u16 {
+    VERSION_3
 }
 
 /// A `process_id` is that of the replica that asked. It keeps a reply to an earlier process, which
@@ -95,6 +103,8 @@ pub(crate) enum Message {
         attempt: u64,
         next_index: u64,
     },
+    Proposal(Bytes),
+    /// Needs protocol version 4.
     Proposals(Vec<Bytes>),
     ReadRequest {
         process_id: u64,
@@ -170,6 +180,9 @@ pub(crate) struct Append {
     /// An entry of this term that the leader has synced, or 0. A follower that syncs it too
     /// completes a quorum.
     pub synced_index: u64,
+    /// A follower of protocol version 3 commits up to this index on its own stored quorum index. Only
+    /// a leader of that version sets it.
+    pub early_commit_index: u64,
     /// The leader's latest read.
     pub read_id: u64,
 }
@@ -184,4 +197,6 @@ pub(crate) struct Acceptance {
     /// The part of that prefix that the follower's stored quorum index covers.
     pub quorum_index: u64,
     pub read_id: u64,
+    /// The `early_commit_index` of the first append that had `read_id`, for a leader of protocol version 3.
+    pub read_index: u64,
 }

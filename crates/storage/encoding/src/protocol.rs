@@ -9,9 +9,13 @@ use std::fmt;
 pub const PROTOCOL_HEADER: &str = "livetier-protocol";
 /// The versions of this release, between tiers and between origins.
 pub const SUPPORTED_VERSIONS: VersionRange = VersionRange {
-    minimum: 3,
-    maximum: 3,
+    minimum: VERSION_3,
+    maximum: VERSION_4,
 };
+/// The version of release 0.3.0.
+pub const VERSION_3: u16 = 3;
+/// The version of release 0.4.0.
+pub const VERSION_4: u16 = 4;
 
 /// Inclusive. Its text is `MINIMUM-MAXIMUM`, or one number for a single version.
 #[derive(Clone, Copy, Debug)]

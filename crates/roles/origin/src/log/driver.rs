@@ -25,7 +25,7 @@ use super::{
     proposals::{PendingProposals, Reply},
     snapshots::{LogLimits, StoredSnapshot, store_snapshot},
 };
-use crate::{Origin, parts::PartReference};
+use crate::{Origin, parts::PartReference, peers::is_upgrade_due};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(100);
@@ -76,6 +76,7 @@ pub(crate) struct Driver {
     synchronized_at: Option<Instant>,
     /// The term and the time of this replica's latest tick.
     last_tick: (u64, Instant),
+    upgrade_proposed_at: Option<Instant>,
     now: Instant,
 }
 
@@ -107,6 +108,7 @@ impl Driver {
             leader_seen_at: now,
             synchronized_at: None,
             last_tick: (0, now),
+            upgrade_proposed_at: None,
             now,
         }
     }
@@ -149,6 +151,7 @@ impl Driver {
             self.apply_entries(origin)?;
             let status = self.publish_status(origin);
             self.complete_reads(origin, &status);
+            self.propose_upgrade(origin, &status);
             self.propose_tick(origin, &status);
             self.start_output(origin, status)?;
         }
@@ -332,6 +335,7 @@ impl Driver {
             && status.phase != Phase::CatchingUp
             && !log.is_synchronized()
             && log.read_state().cluster.is_some()
+            && !is_upgrade_due(origin, status)
         {
             let _ = log.synchronized.set(());
             self.synchronized_at = Some(self.now);
@@ -365,6 +369,20 @@ impl Driver {
             || (has_waited && !status.has_diverged() && !status.may_be_outdated);
         if log.is_readable.swap(is_readable, Ordering::AcqRel) != is_readable {
             log.backlog.reset_to(log.get_sequence());
+        }
+    }
+
+    /// Any origin proposes the upgrade, because the leader may not have heard from the third.
+    fn propose_upgrade(&mut self, origin: &Origin, status: &ReplicaStatus) {
+        let is_current = status.leader.is_some() && status.applied.term == status.term;
+        let is_pending = (self.upgrade_proposed_at)
+            .is_some_and(|time| self.now - time < status.proposal_timeout);
+        if is_current && !is_pending && is_upgrade_due(origin, status) {
+            self.upgrade_proposed_at = Some(self.now);
+            let id = origin.log.generate_proposal_id();
+            let operation = Operation::UpgradeToVersion4;
+            self.replica
+                .propose_entry(Proposal { id, operation }.encode());
         }
     }
 

@@ -58,8 +58,13 @@ impl ReplicatedLog {
 pub(crate) async fn pack_pages(origin: Arc<Origin>) {
     loop {
         let mut remaining_count = PACKING_BATCH_PAGES;
-        for queue in origin.log.state.write().sequencer.iter_packed_pages() {
-            remaining_count -= queue.pack_pages(remaining_count);
+        // Release 0.3.0 cannot read a snapshot with packed pages.
+        if let state = &mut *origin.log.state.write()
+            && state.is_upgraded()
+        {
+            for queue in state.sequencer.iter_packed_pages() {
+                remaining_count -= queue.pack_pages(remaining_count);
+            }
         }
         let is_finished = remaining_count > 0;
         tokio::time::sleep(if is_finished {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use livetier_consensus::{Branch, Entry, LogId, Snapshot};
 use livetier_encoding::Blob;
 use livetier_sequencer::{
-    Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier,
+    Command, Outcome, Precondition, Rejection, RuleVersion, Sequencer, derive_identifier,
     sources::{AppendRequest, SourceCommand},
 };
 use livetier_timeline::{Incarnation, Record};
@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoints::{Checkpoints, LogPosition};
 
-/// The first byte of each entry's payload and of a snapshot's state.
+/// The first byte of each entry's payload, and of a snapshot's state with the rules of version 3.
 const FORMAT_VERSION: u8 = 3;
+/// The first byte of a snapshot's state with the rules of version 4, so that release 0.3.0 refuses it.
+const UPGRADED_STATE_VERSION: u8 = 4;
 
 /// For how long, by the replicated clock, a proposal can take effect. Its identifier is remembered
 /// and the bytes that it names are protected from garbage collection for that long.
@@ -49,10 +51,12 @@ pub(crate) enum Operation {
         precondition: Precondition,
         commands: Vec<Command>,
     },
+    /// See [`Sequencer::upgrade_to_version_4`]. Release 0.3.0 exits at this entry, and names it.
+    UpgradeToVersion4,
 }
 
 /// Its serialized form is the snapshot.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicatedState {
     pub applied: LogId,
     /// The first value of `cluster`. It never changes.
@@ -78,14 +82,34 @@ pub(crate) struct ReplicatedState {
 
 impl Proposal {
     pub fn encode(&self) -> Bytes {
-        encode_with_version(self)
+        encode_with_version(FORMAT_VERSION, self)
+    }
+}
+
+/// The state before the first entry of a log, which release 0.3.0 may have written.
+impl Default for ReplicatedState {
+    fn default() -> Self {
+        Self {
+            applied: LogId::default(),
+            identity: None,
+            cluster: None,
+            sequencer: Sequencer::with_rule_version(RuleVersion::V3),
+            clock_ms: 0,
+            unexpired_ids: BTreeSet::new(),
+            checkpoints: Checkpoints::default(),
+            applied_appends: Vec::new(),
+            branches: Vec::new(),
+            old: None,
+        }
     }
 }
 
 impl ReplicatedState {
     pub fn from_snapshot(snapshot: &Snapshot) -> Result<Self> {
         let state = match &snapshot.state[..] {
-            [FORMAT_VERSION, encoded @ ..] => Ok(livetier_encoding::decode(encoded)?),
+            [FORMAT_VERSION | UPGRADED_STATE_VERSION, encoded @ ..] => {
+                Ok(livetier_encoding::decode(encoded)?)
+            }
             _ => Self::from_old_snapshot(snapshot),
         };
         let mut state = Self {
@@ -110,9 +134,10 @@ impl ReplicatedState {
 
     pub fn into_snapshot(mut self) -> Snapshot {
         let pages = self.detach_pages();
-        let state = match &self.old {
-            Some(old) => old.encode().into(),
-            None => encode_with_version(&self),
+        let state = match (&self.old, self.sequencer.rule_version()) {
+            (Some(old), _) => old.encode().into(),
+            (None, RuleVersion::V3) => encode_with_version(FORMAT_VERSION, &self),
+            (None, RuleVersion::V4) => encode_with_version(UPGRADED_STATE_VERSION, &self),
         };
         Snapshot {
             last: self.applied,
@@ -153,6 +178,11 @@ impl ReplicatedState {
             }
             _ => bail!(describe_error()),
         }
+    }
+
+    /// Whether the state has the rules of version 4. Until then, release 0.3.0 may need its snapshot.
+    pub fn is_upgraded(&self) -> bool {
+        self.sequencer.rule_version() >= RuleVersion::V4
     }
 
     pub fn create_proposal_id(&self, nonce: u64) -> ProposalId {
@@ -236,6 +266,7 @@ impl ReplicatedState {
                 Ok(Outcome::Applied)
             }
             Operation::RenewTimeline(_) => Ok(Outcome::Unchanged),
+            Operation::UpgradeToVersion4 => Ok(self.sequencer.upgrade_to_version_4()),
         })
     }
 
@@ -261,8 +292,8 @@ impl ReplicatedState {
     }
 }
 
-fn encode_with_version(value: &impl Serialize) -> Bytes {
-    let mut encoded = vec![FORMAT_VERSION];
+fn encode_with_version(version: u8, value: &impl Serialize) -> Bytes {
+    let mut encoded = vec![version];
     livetier_encoding::encode_into(value, &mut encoded);
     encoded.into()
 }

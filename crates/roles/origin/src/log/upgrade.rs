@@ -12,7 +12,7 @@ use super::ReplicatedState;
 
 impl ReplicatedState {
     pub(super) fn from_old_snapshot(snapshot: &Snapshot) -> Result<Self> {
-        let old = OldState::decode(&snapshot.state).context("its version is not 1, 2 or 3")?;
+        let old = OldState::decode(&snapshot.state).context("its version is not 1, 2, 3 or 4")?;
         Ok(Self::wrap_old_state(old, snapshot.last))
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use http::Method;
 use livetier_consensus::{Envelope, HEARTBEAT_INTERVAL};
-use livetier_encoding::Blob;
+use livetier_encoding::{Blob, protocol::VERSION_3};
 use livetier_timeline::{Checksum, MAX_PART_BYTES};
 use parking_lot::Mutex;
 use tokio::{
@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH,
+    CACHED_PARTS_PATH, MESSAGES_PATH, PART_BATCHES_PATH, PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH,
     connection::Connection, rotation::Rotation, transfer::encode_parts,
 };
 use crate::{
@@ -89,13 +89,16 @@ impl Peer {
         _permit: WritePermit,
         is_distant: bool,
     ) -> io::Result<()> {
+        let connection = self.live.select_connection(is_distant);
+        let (prefix, body) = match connection.get_version() {
+            VERSION_3 => (PARTS_PATH, livetier_encoding::encode(&staged.parts).into()),
+            _ => (PART_BATCHES_PATH, encode_parts(&staged.parts)),
+        };
         let path = format!(
-            "{PARTS_PATH}/{}?pinned_until_ms={}",
+            "{prefix}/{}?pinned_until_ms={}",
             staged.parts[0].0, staged.pinned_until_ms
         );
-        let body = encode_parts(&staged.parts);
         drop(staged);
-        let connection = self.live.select_connection(is_distant);
         let request = connection.send_request(Method::PUT, &path, body);
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }

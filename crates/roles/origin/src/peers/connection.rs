@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use http::{Method, Request, Response, StatusCode};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS, VERSION_3, VERSION_4};
 use livetier_node::{Config, NodeContext};
 use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
@@ -43,6 +43,11 @@ pub(crate) trait Connection: Send + Sync {
     fn exchange_request(&self, request: Request<Body>)
     -> BoxFuture<'_, io::Result<Response<Body>>>;
 
+    /// The protocol version that the peer has selected. Any value is valid while the connection is closed.
+    fn get_version(&self) -> u16 {
+        VERSION_4
+    }
+
     /// Why the connection is closed, if that is known.
     fn get_error(&self) -> Option<String> {
         None
@@ -59,8 +64,8 @@ pub(crate) struct TlsConnection {
     _task: AbortOnDropHandle<()>,
 }
 
-/// Holds the latest error while the connection is closed.
-type SenderSlot = watch::Sender<Result<SendRequest<Body>, String>>;
+/// Holds the sender and the selected protocol version, or the latest error while the connection is closed.
+type SenderSlot = watch::Sender<Result<(SendRequest<Body>, u16), String>>;
 /// Refers to the socket while the connection is open.
 type SocketSlot = Arc<Mutex<Weak<Socket>>>;
 
@@ -126,12 +131,14 @@ impl Connection for TlsConnection {
     ) -> BoxFuture<'_, io::Result<Response<Body>>> {
         let sender = self.sender.borrow().clone();
         Box::pin(async {
-            let response = sender
-                .map_err(|_| ErrorKind::NotConnected)?
-                .send_request(request)
-                .await;
+            let (mut sender, _) = sender.map_err(|_| ErrorKind::NotConnected)?;
+            let response = sender.send_request(request).await;
             Ok(response.map_err(io::Error::other)?.map(Body::new))
         })
+    }
+
+    fn get_version(&self) -> u16 {
+        (self.sender.borrow().as_ref()).map_or(VERSION_3, |&(_, version)| version)
     }
 
     fn get_error(&self) -> Option<String> {
@@ -205,9 +212,9 @@ async fn run_connection(
         .header(PROTOCOL_HEADER, SUPPORTED_VERSIONS.to_string())
         .body(Body::empty())?;
     let response = sender.send_request(request).await?;
-    SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
+    let version = SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
     *socket_slot.lock() = Arc::downgrade(&socket);
-    _ = slot.send_replace(Ok(sender));
+    _ = slot.send_replace(Ok((sender, version)));
     let has_moved = |config: &Arc<Config>| {
         let current = config.find_node(name);
         !current.is_ok_and(|current| current.replication == node.replication)

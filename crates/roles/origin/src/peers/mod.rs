@@ -5,6 +5,7 @@ mod connection;
 mod rotation;
 pub(crate) mod server;
 mod transfer;
+mod versions;
 
 use std::{io, sync::Arc};
 
@@ -15,6 +16,7 @@ use livetier_consensus::ReplicaId;
 use livetier_node::{NodeContext, Role};
 pub(crate) use server::serve_peers;
 use tokio::net::TcpStream;
+pub(crate) use versions::{describe_upgrade, is_upgrade_due};
 
 use crate::{Origin, host::Host};
 
@@ -23,6 +25,8 @@ const VERSION_PATH: &str = "/version";
 const MESSAGES_PATH: &str = "/v3/messages";
 const SNAPSHOT_PATH: &str = "/v3/snapshot";
 const PARTS_PATH: &str = "/v3/parts";
+/// Takes the writes of parts in place of [`PARTS_PATH`], with another body.
+const PART_BATCHES_PATH: &str = "/v4/parts";
 const CACHED_PARTS_PATH: &str = "/v3/cached-parts";
 const PROPOSALS_PATH: &str = "/v3/proposals";
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;

@@ -27,9 +27,10 @@ use tokio_util::{
 };
 
 use super::{
-    CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH,
-    PROPOSALS_PATH, SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_PATH, limit_unsent_bytes,
-    transfer::decode_parts,
+    CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PART_BATCHES_PATH,
+    PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_PATH,
+    limit_unsent_bytes,
+    transfer::{decode_parts, decode_version_3_parts},
 };
 use crate::{
     Origin,
@@ -59,7 +60,13 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(SNAPSHOT_PATH, get(get_snapshot))
         .route(
             &format!("{PARTS_PATH}/{{checksum}}"),
-            get(get_part).put(put_parts),
+            get(get_part).put(|state, path, query, body| {
+                put_parts(state, path, query, decode_version_3_parts(body))
+            }),
+        )
+        .route(
+            &format!("{PART_BATCHES_PATH}/{{checksum}}"),
+            put(|state, path, query, body| put_parts(state, path, query, decode_parts(body))),
         )
         .route(PROPOSALS_PATH, put(put_proposal))
         .route(CACHED_PARTS_PATH, put(put_cached_parts))
@@ -179,7 +186,7 @@ async fn put_parts(
     State(origin): State<Arc<Origin>>,
     Path(first_checksum): Path<String>,
     Query(query): Query<WriteQuery>,
-    body: Body,
+    body: impl Future<Output = io::Result<(Vec<Checksum>, Vec<Bytes>)>>,
 ) -> PeerResult<()> {
     reject_if_diverged(&origin)?;
     (origin.parts).record_announcement(parse_checksum(&first_checksum)?);
@@ -189,7 +196,7 @@ async fn put_parts(
             "the parts in the body are corrupt".into(),
         )
     };
-    let (checksums, bodies) = decode_parts(body).await.map_err(|_| create_error())?;
+    let (checksums, bodies) = body.await.map_err(|_| create_error())?;
     let staged = origin.stage_parts(bodies, query.pinned_until_ms).await;
     if staged
         .parts

@@ -65,6 +65,15 @@ pub(super) async fn decode_parts(body: Body) -> io::Result<(Vec<Checksum>, Vec<B
     ))
 }
 
+/// Like [`decode_parts`], for the body of protocol version 3: one encoded list of checksums and bytes.
+pub(super) async fn decode_version_3_parts(body: Body) -> io::Result<(Vec<Checksum>, Vec<Bytes>)> {
+    let max_bytes = (MAX_PART_BYTES + MAX_LIST_BYTES) as usize;
+    let encoded = (axum::body::to_bytes(body, max_bytes).await).map_err(io::Error::other)?;
+    let parts: Vec<(Checksum, Bytes)> =
+        livetier_encoding::decode(&encoded).map_err(io::Error::other)?;
+    Ok(parts.into_iter().unzip())
+}
+
 async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), length: u32) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity(length as usize).limit(length as usize);
     while bytes.has_remaining_mut() {

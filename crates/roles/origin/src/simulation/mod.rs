@@ -20,6 +20,7 @@ mod schedule;
 mod sites;
 mod snapshots;
 mod system_calls;
+mod versions;
 
 use std::{ops::Range, sync::Arc};
 

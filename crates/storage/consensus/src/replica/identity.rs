@@ -29,6 +29,8 @@ pub enum PeerConflict {
 #[derive(Debug, Default)]
 pub(super) struct PeerIdentity {
     pub process_id: Option<u64>,
+    /// See [`super::ReplicaStatus::peer_versions`].
+    pub version: Option<u16>,
     cluster: Option<u64>,
     /// A forced recovery has begun a generation without this peer, which has been silent since.
     pub is_excluded: bool,

@@ -18,6 +18,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 pub use identity::PeerConflict;
 use identity::PeerIdentity;
+use livetier_encoding::protocol::VERSION_4;
 use placement::Placement;
 use reads::Reads;
 use recovery::Recovery;
@@ -132,6 +133,8 @@ pub struct ReplicaStatus {
     pub is_excluded: [bool; 3],
     /// By [`ReplicaId::index`].
     pub conflicts: [Option<PeerConflict>; 3],
+    /// The highest protocol version of each peer's latest process. `None` until it has sent a message.
+    pub peer_versions: [Option<u16>; 3],
     /// Increases for each new process of a peer, before that process can finish its recovery.
     pub peer_start_count: u64,
 }
@@ -270,9 +273,12 @@ impl Replica {
             process_id,
             lineage,
             term,
+            version,
             message,
             ..
         } = envelope;
+        let peer = &mut self.identities[from.index()];
+        peer.version = peer.version.max(Some(version));
         self.record_lineage(from, lineage);
         // Otherwise another process has recovered in the sender's place, and the sender has no vote.
         let is_latest = lineage == self.lineages[from.index()];
@@ -315,6 +321,7 @@ impl Replica {
                 self.handle_report(from, log);
             }
             _ if !is_latest => {}
+            Message::Proposal(payload) => self.append_proposal(payload),
             Message::Proposals(payloads) => {
                 (payloads.into_iter()).for_each(|payload| self.append_proposal(payload))
             }
@@ -335,7 +342,7 @@ impl Replica {
 
     /// Returns the message that submits `payload` to `leader`, for the driver to deliver later.
     pub fn create_proposal_message(&self, leader: ReplicaId, payload: Bytes) -> Envelope {
-        self.create_envelope(leader, Message::Proposals(vec![payload]))
+        self.create_envelope(leader, Message::Proposal(payload))
     }
 
     /// Returns the messages to send, each with its next hop.
@@ -468,6 +475,7 @@ impl Replica {
             is_distant: self.links.each_ref().map(Link::is_distant),
             is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),
             conflicts,
+            peer_versions: self.identities.each_ref().map(|peer| peer.version),
             peer_start_count: self.peer_start_count,
         }
     }
@@ -519,6 +527,7 @@ impl Replica {
             history: (self.get_history())
                 .summarize_for(self.identities[to.index()].history.as_ref()),
             term: self.term,
+            version: VERSION_4,
             message,
         }
     }

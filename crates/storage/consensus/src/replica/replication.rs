@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use livetier_encoding::protocol::VERSION_4;
 
 use super::{Replica, Role};
 use crate::{
@@ -232,6 +233,7 @@ impl Replica {
             entries,
             commit_index: self.commit_index,
             synced_index: leadership.synced_index,
+            early_commit_index: 0,
             read_id: self.reads.requested_id,
         })
     }
@@ -241,8 +243,12 @@ impl Replica {
 impl Replica {
     /// The proposals between two calls of [`Self::take_messages`] share messages.
     pub(super) fn forward_proposal(&mut self, leader: ReplicaId, payload: Bytes) {
-        if self.find_detour(leader).is_none()
-            && let Some((_, envelope)) = self.outbox.last_mut()
+        let is_combinable = self.find_detour(leader).is_none()
+            && self.identities[leader.index()].version >= Some(VERSION_4);
+        if !is_combinable {
+            return self.send_message(leader, Message::Proposal(payload));
+        }
+        if let Some((_, envelope)) = self.outbox.last_mut()
             && (envelope.to, envelope.term) == (leader, self.term)
             && let Message::Proposals(payloads) = &mut envelope.message
             && payloads.iter().map(Bytes::len).sum::<usize>() < MAX_APPEND_BYTES as usize
@@ -259,7 +265,10 @@ impl Replica {
             Role::Follower(following) => following.acceptance,
             _ => Acceptance::default(),
         };
-        acceptance.read_id = acceptance.read_id.max(append.read_id);
+        if append.read_id > acceptance.read_id {
+            (acceptance.read_id, acceptance.read_index) =
+                (append.read_id, append.early_commit_index);
+        }
         let is_inconclusive = self.check_committed_prefix(&append, acceptance.received_index);
         if self.is_fenced {
             acceptance.received_index = 0;

@@ -19,6 +19,7 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
     };
     replica.identities[from.index()].process_id = Some(PEER_PROCESS_ID);
     replica.handle_message(Envelope {
+        version: VERSION_4,
         from,
         to: First,
         cluster: None,
@@ -87,6 +88,7 @@ fn create_first_append(term: u64) -> Message {
             branch: None,
         }],
         synced_index: 0,
+        early_commit_index: 0,
         commit_index: 0,
         read_id: 0,
     })
@@ -121,6 +123,7 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
     }
     for (index, expected_commit_index) in [(1, 0), (2, 2)] {
         let acceptance = Acceptance {
+            read_index: 0,
             received_index: index,
             durable_index: index,
             quorum_index: index,
@@ -144,6 +147,7 @@ fn entry_commits_only_once_the_leader_and_a_follower_have_stored_the_quorum_inde
         };
         let accept_entry = |replica: &mut Replica, quorum_index| {
             let acceptance = Acceptance {
+                read_index: 0,
                 received_index: 1,
                 durable_index: 1,
                 quorum_index,
@@ -181,6 +185,7 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     let base = LogId { term: 1, index: 9 };
     let heartbeat = Append {
         synced_index: 0,
+        early_commit_index: 0,
         attempt: 0,
         base,
         last_index: 9,
@@ -250,6 +255,7 @@ fn leader_appends_no_payload_before_its_branch_is_committed() {
         replica.propose_entry("entry".into());
         assert_eq!(replica.log.last().index, expected_last_index);
         let acceptance = Acceptance {
+            read_index: 0,
             received_index: 1,
             durable_index: 1,
             quorum_index: 1,
@@ -268,6 +274,7 @@ fn leader_appends_no_payload_before_its_branch_is_committed() {
 fn append_of_a_process_that_has_answered_no_request_is_dropped() {
     let mut replica = create_recovered_replica([1, 1]);
     replica.handle_message(Envelope {
+        version: VERSION_4,
         from: Second,
         to: First,
         cluster: None,
@@ -296,6 +303,7 @@ fn follower_applies_no_unproven_entry_before_it_has_received_the_branch() {
             unproven_count,
         };
         replica.handle_message(Envelope {
+            version: VERSION_4,
             from: Second,
             to: First,
             cluster: None,
