@@ -1,11 +1,11 @@
 //! `livetier replace-origin`.
 
-use std::path::Path;
+use std::{net::IpAddr, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use livetier_cluster::{
-    HOSTS_DIRECTORY_NAME, export_host_directories, lock_configuration, parse_host_list,
-    provision_directory,
+    HOSTS_DIRECTORY_NAME, export_host_directories, list_host_options, lock_configuration,
+    parse_host_list, provision_directory,
 };
 use livetier_control::ControlClient;
 use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role};
@@ -24,7 +24,7 @@ pub struct Arguments {
     name: String,
     /// The new machine's address
     host: String,
-    /// The keys of a line in the host list: see `livetier init --help`
+    /// The keys of the origin's line in the host list that change: see `livetier init --help`
     #[arg(value_name = "KEY=VALUE")]
     options: Vec<String>,
     /// Proceed although another origin is not ready, as after the loss of two
@@ -39,9 +39,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let config = arguments.location.load_access()?.config;
-    let NodeConfig {
-        name, role, region, ..
-    } = config.find_node(&arguments.name)?;
+    let NodeConfig { name, role, .. } = config.find_node(&arguments.name)?;
     ensure!(*role == Role::Origin, "{name} has role {role}, not origin");
     if !arguments.force {
         check_peers(&config, name).await?;
@@ -51,13 +49,10 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         path.ends_with(CONFIG_FILE_NAME),
         "--config must name the {CONFIG_FILE_NAME} that `livetier init` wrote"
     );
-    let mut options = arguments.options;
-    if !options
-        .iter()
-        .any(|option| option.to_lowercase().starts_with("region="))
-    {
-        options.push(format!("region={region}"));
-    }
+    let options = merge_options(
+        Config::load_unresolved(&path)?.find_node(name)?,
+        arguments.options,
+    )?;
     let line = format!("{name} origin {} {}", arguments.host, options.join(" "));
     let host = replace_entry(&path, &line)?;
     let hosts_directory = path.with_file_name(HOSTS_DIRECTORY_NAME);
@@ -76,6 +71,23 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         ))?;
     }
     Ok(Outcome::Success)
+}
+
+/// Returns `options`, followed by those of `previous` whose keys they lack.
+fn merge_options(previous: &NodeConfig, mut options: Vec<String>) -> Result<Vec<String>> {
+    for (key, value) in list_host_options(previous) {
+        let prefix = format!("{key}=");
+        if (options.iter()).any(|option| option.to_lowercase().starts_with(&prefix)) {
+            continue;
+        }
+        ensure!(
+            !(value.parse()).is_ok_and(|address: IpAddr| !address.is_unspecified()),
+            "{} has {key}={value}, which is an address of the old machine: add {key}=ADDRESS",
+            previous.name
+        );
+        options.push(prefix + &value);
+    }
+    Ok(options)
 }
 
 /// Discarding an origin's disk is safe only while the other two have everything.

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     fmt::Display,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::Path,
+    path::{Path, PathBuf},
     str::FromStr,
 };
 
@@ -60,6 +60,50 @@ pub fn parse_host_list(text: &str, data_directory: &Path) -> Result<Config> {
     Ok(config)
 }
 
+/// Returns the keys and values of the line from which `node` results, without those that have their
+/// default. `region` is always included.
+pub fn list_host_options(node: &NodeConfig) -> Vec<(&'static str, String)> {
+    let (host, admin) = (Host(node.admin.advertised_host()), node.admin.bind);
+    let base_port = (admin.port()).saturating_sub(LISTENER_KEYS.len() as u16 - 1);
+    let public_host = (node.https.as_ref().map(Listener::advertised_host))
+        .filter(|public_host| *public_host != host.0);
+    let https_port = node.https.as_ref().map(|listener| listener.bind.port());
+    let has_public_cleartext = (node.http.as_ref())
+        .is_some_and(|listener| listener.advertised_host() != Ipv4Addr::LOCALHOST.to_string());
+    let format_path = |path: &Option<PathBuf>| Some(path.as_ref()?.display().to_string());
+    let format_port = |port: u16, default: u16| (port != default).then(|| port.to_string());
+    let options = [
+        ("region", Some(node.region.clone())),
+        ("provider", node.provider.clone()),
+        ("public_host", public_host),
+        (
+            "bind",
+            (admin.ip() != host.local_ip()).then(|| admin.ip().to_string()),
+        ),
+        (
+            "base_port",
+            format_port(base_port, get_default_base_port(node.role)),
+        ),
+        (
+            "https_port",
+            https_port.and_then(|port| format_port(port, base_port)),
+        ),
+        ("cleartext", has_public_cleartext.then(|| "true".into())),
+        ("certificate", format_path(&node.https_certificate)),
+        ("private_key", format_path(&node.https_private_key)),
+    ];
+    Vec::from_iter((options.into_iter()).filter_map(|(key, value)| Some((key, value?))))
+}
+
+fn get_default_base_port(role: Role) -> u16 {
+    match role {
+        Role::Origin => 8400,
+        Role::Gateway => 8410,
+        Role::Shield => 8420,
+        Role::Edge => 8430,
+    }
+}
+
 /// A lowercase hostname, which in a pool may begin with `*.`, or an IP address.
 #[derive(Clone)]
 struct Host(String);
@@ -100,12 +144,7 @@ fn parse_node(words: &[&str]) -> Result<NodeConfig> {
             .with_context(|| format!("invalid host {host:?}"))?,
         public_host: options.take_value("public_host")?,
         bind: options.take_value("bind")?,
-        base_port: options.take_value("base_port")?.unwrap_or(match role {
-            Role::Origin => 8400,
-            Role::Gateway => 8410,
-            Role::Shield => 8420,
-            Role::Edge => 8430,
-        }),
+        base_port: (options.take_value("base_port")?).unwrap_or(get_default_base_port(role)),
         https_port: options.take_value("https_port")?,
         has_public_cleartext: options.take_value("cleartext")?.unwrap_or(false),
     };
@@ -246,6 +285,23 @@ mod tests {
                 "http 127.0.0.1:8431 127.0.0.1:8431"
             ]
         );
+    }
+
+    #[test]
+    fn listed_options_are_those_of_the_line() {
+        for host in ["10.0.0.9", "fd00::1", "o.example.com"] {
+            for options in [
+                "region=eu",
+                "region=eu base_port=9000 cleartext=true",
+                "region=eu public_host=ingest.example.com https_port=443 certificate=a private_key=b",
+                "region=eu bind=10.1.0.9",
+            ] {
+                let nodes = parse(&format!("o origin {host} {options}")).unwrap();
+                let listed = list_host_options(&nodes[0]).into_iter();
+                let words = Vec::from_iter(listed.map(|(key, value)| format!("{key}={value}")));
+                assert_eq!(words.join(" "), options, "{host}");
+            }
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub use config_file::{apply_overrides, write_config};
 pub use descriptor::{ClusterDescriptor, DESCRIPTOR_FILE_NAME, NodeDescriptor};
 pub use export::{HOSTS_DIRECTORY_NAME, POOLS_DIRECTORY_NAME, export_host_directories};
 pub use files::{lock_configuration, write_private_file};
-pub use hosts::parse_host_list;
+pub use hosts::{list_host_options, parse_host_list};
 pub use local::LocalCluster;
 pub use ports::{PortAllocator, check_listeners};
 pub use process::{Process, ProcessSpec, configure_child};
