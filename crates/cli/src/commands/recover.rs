@@ -7,9 +7,10 @@ use futures::future::{join_all, select_all};
 use livetier_control::ControlClient;
 use livetier_node::{ClusterAccess, NodeConfig, Role, TokenScope, status::ReplicationStatus};
 use livetier_origin::{
-    FORCE_RECOVERY_PATH, has_diverged, is_awaiting_peers, needs_forced_recovery,
+    FORCE_RECOVERY_PATH, RUNNING_ORIGINS_HEADER, has_diverged, is_awaiting_peers,
+    needs_forced_recovery,
 };
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,7 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// An origin that has only just started needs this long to reach its peers.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 const RISKS: &str = "\
@@ -69,6 +71,13 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
             node.name
         );
     }
+    if origins.len() < 2
+        || origins
+            .iter()
+            .any(|(_, status)| needs_forced_recovery(status))
+    {
+        check_other_origins(&access, &client, &origins).await?;
+    }
     ensure!(
         origins.len() >= 2,
         "{} of 3 origins answer, and recovery needs 2: start a lost one with an empty data_dir",
@@ -83,6 +92,8 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
             node.name
         );
     }
+    let running_names =
+        Vec::from_iter(origins.iter().map(|(node, _)| node.name.as_str())).join(",");
     origins.retain(|(_, status)| needs_forced_recovery(status));
     names.extend(origins.iter().map(|(node, _)| node.name.as_str()));
     names.sort_unstable();
@@ -93,7 +104,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         names.join(" and ")
     );
     for (node, _) in &origins {
-        send_request(&access, node, Method::POST, FORCE_RECOVERY_PATH).await?;
+        let request = build_request(&access, node, Method::POST, FORCE_RECOVERY_PATH)?;
+        (send_request(request.header(RUNNING_ORIGINS_HEADER, &running_names)).await)
+            .with_context(|| format!("{} has not recovered", node.name))?;
     }
     let has_quorum = timeout(RECOVERY_TIMEOUT, wait_for_quorum(&access))
         .await
@@ -124,7 +137,8 @@ async fn discard_other_histories<'a>(
     );
     let (path, mut names) = (format!("{FORCE_RECOVERY_PATH}?keep={kept}"), Vec::new());
     for (node, _) in origins.iter().filter(|(node, _)| node.name != kept) {
-        if send_request(access, node, Method::POST, &path).await?["forced"] == true {
+        if send_request(build_request(access, node, Method::POST, &path)?).await?["forced"] == true
+        {
             names.push(node.name.as_str());
         }
     }
@@ -165,12 +179,34 @@ async fn list_running_origins<'a>(
     statuses.into_iter().flatten().collect()
 }
 
-async fn send_request(
+/// Fails if an origin runs although it has reported no state, and so is not one of `reported`.
+async fn check_other_origins(
+    access: &ClusterAccess,
+    client: &ControlClient,
+    reported: &[(&NodeConfig, ReplicationStatus)],
+) -> Result<()> {
+    for node in access.config.nodes_with_role(Role::Origin) {
+        if reported.iter().any(|(other, _)| other.name == node.name) {
+            continue;
+        }
+        let probe = build_request(access, node, Method::GET, "/v1/storage")?.timeout(PROBE_TIMEOUT);
+        let (status, response) = tokio::join!(client.fetch_status(node), probe.send());
+        ensure!(
+            status.is_err() && response.is_err(),
+            "{0} runs, but has not reported its state, and a recovery would discard its parts: wait \
+             until it has started and `livetier status` shows it, or stop {0}",
+            node.name
+        );
+    }
+    Ok(())
+}
+
+fn build_request(
     access: &ClusterAccess,
     node: &NodeConfig,
     method: Method,
     path: &str,
-) -> Result<Value> {
+) -> Result<RequestBuilder> {
     let client = access
         .config
         .create_client_builder()?
@@ -180,21 +216,23 @@ async fn send_request(
         .https_url()
         .context("the origin has no https listener")?;
     let request = client.request(method, url + path);
-    let response = request
-        .bearer_auth(access.read_token(TokenScope::Admin)?)
-        .send()
-        .await?
-        .error_for_status()?;
-    Ok(response.json().await?)
+    Ok(request.bearer_auth(access.read_token(TokenScope::Admin)?))
+}
+
+async fn send_request(request: RequestBuilder) -> Result<Value> {
+    let response = request.send().await?;
+    let (status, body) = (response.status(), response.json::<Value>().await?);
+    let message = body["error"].as_str().unwrap_or_default();
+    ensure!(status.is_success(), "{status}: {message}");
+    Ok(body)
 }
 
 /// A read succeeds only once two origins have synced an entry of the recovery's branch.
 async fn wait_for_quorum(access: &ClusterAccess) {
+    let read_steering =
+        async |node| send_request(build_request(access, node, Method::GET, "/v1/steering")?).await;
     let wait_for_read = async |node| {
-        while send_request(access, node, Method::GET, "/v1/steering")
-            .await
-            .is_err()
-        {
+        while read_steering(node).await.is_err() {
             sleep(POLL_INTERVAL).await;
         }
     };

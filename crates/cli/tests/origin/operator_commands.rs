@@ -1,5 +1,7 @@
 //! `livetier recover` and `livetier replace-origin`.
 
+use std::{fs, process::Command};
+
 use livetier_cluster::{ProcessSpec, testing::wait_until};
 use livetier_control::ControlClient;
 use livetier_node::{Config, settings::OriginSettings};
@@ -120,4 +122,46 @@ async fn assert_replacement_joins(mut origins: Origins, replaced: &str) {
     .await;
     origins.kill_node(NAMES[1]).await.unwrap();
     origins.publish_parts(&NAMES[..1], 6..8).await;
+}
+
+#[tokio::test]
+async fn replacement_keeps_the_ports_of_the_origin() {
+    let origins = Origins::create(OriginSettings::default());
+    let read_ports = || {
+        let config = Config::load(&origins.directory().join("livetier.toml")).unwrap();
+        let listeners = config.find_node(NAMES[0]).unwrap().listeners();
+        Vec::from_iter(listeners.map(|(_, listener)| listener.bind.port()))
+    };
+    let arguments = ["replace-origin", NAMES[0], "127.0.0.2", "--force"];
+    let options = ["base_port=9000", "https_port=9443"];
+    let first_arguments = [&arguments[..], &options].concat();
+    assert_command_output(&origins, &first_arguments, 0, "127.0.0.2").await;
+    let expected = read_ports();
+    assert_command_output(&origins, &arguments, 0, &options.join(" ")).await;
+    assert_eq!(read_ports(), expected);
+}
+
+#[tokio::test]
+async fn recovery_is_refused_while_an_origin_opens_its_disk() {
+    let origins = start_with_parts().await;
+    origins.kill_and_wipe(NAMES[1]).await;
+    for name in [NAMES[0], NAMES[2]] {
+        origins.kill_node(name).await.unwrap();
+    }
+    // The origin blocks when it opens this pipe, which has no writer.
+    let path = origins.node(NAMES[0]).data_dir.join("log/commit.v3");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+    for name in NAMES {
+        origins.start_node(name).unwrap();
+    }
+    wait_until("all admin listeners answer", async || {
+        origins.fetch_status(NAMES[0]).await.is_some()
+            && origins.has_state(NAMES[1], "awaiting_peers").await
+            && origins.fetch_status(NAMES[2]).await.is_some()
+    })
+    .await;
+    let arguments = ["recover", "--accept-data-loss"];
+    assert_command_output(&origins, &arguments, 2, "origin-1 runs, but").await;
+    assert!(origins.has_state(NAMES[1], "awaiting_peers").await);
 }

@@ -45,7 +45,8 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
             origin.repairs.is_complete()
                 && origin.log.has_quorum()
                 && origin.log.is_writable()
-                && can_write_log(&status),
+                && can_write_log(&status)
+                && is_committing(&status),
         );
         origin
             .metrics
@@ -67,6 +68,11 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
 
 fn can_write_log(status: &ReplicaStatus) -> bool {
     !status.has_disk_failed && status.write_age < MAX_WRITE_TIME
+}
+
+/// The leader proposes a tick every 500 ms. Reads need no disk, so they succeed while nothing commits.
+fn is_committing(status: &ReplicaStatus) -> bool {
+    status.commit_age < MAX_WRITE_TIME
 }
 
 fn fill_report(origin: &Origin, report: &mut NodeStatus) {
@@ -149,6 +155,11 @@ fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
     }
     if !can_write_log(status) {
         warnings.push("The replicated log cannot be written.".into());
+    } else if status.leader.is_some() && origin.log.has_quorum() && !is_committing(status) {
+        warnings.push(format!(
+            "The replicated log has a leader, but has committed nothing for {} s.",
+            status.commit_age.as_secs()
+        ));
     }
     if let Some(error) = &*origin.parts.write_error.lock() {
         warnings.push(format!("Parts cannot be written: {error}."));

@@ -32,7 +32,7 @@ pub use format::Snapshot;
 pub use generation::RecoveryCause;
 pub use history::Branch;
 pub use log::{Entry, LogId};
-pub use message::{Envelope, ReplicaId};
+pub use message::{Envelope, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ReplicaId};
 pub use persistence::LogWrite;
 pub use position::DiskPosition;
 pub use replica::{HEARTBEAT_INTERVAL, PeerConflict, Phase, Replica, ReplicaStatus};

@@ -8,6 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, LogId, history::HistorySummary, position::Lineage};
 
+/// The largest encoded [`Envelope`] that the transport must deliver.
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// The largest payload of an entry. An entry that fits no message would block all later ones. The
+/// remainder of a message holds smaller entries and the sender's branches.
+pub const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - (2 << 20);
+
 /// One of the three replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaId {

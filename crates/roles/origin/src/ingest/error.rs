@@ -36,6 +36,11 @@ pub(super) enum IngestError {
     NotStored(io::Error),
     #[error("the stream has not ended, because {0}")]
     Backlog(String),
+    #[error(
+        "it has no answer from {0}, which runs, and whose parts a recovery would discard: repair \
+         what `livetier status` reports, or stop {0}"
+    )]
+    UnreachablePeer(String),
     #[error("{0}")]
     NotFound(String),
 }
@@ -63,7 +68,8 @@ impl IngestError {
                 | Rejection::EventConflict(_)
                 | Rejection::Conflict { .. }
                 | Rejection::OtherEpoch(..),
-            ) => StatusCode::CONFLICT,
+            )
+            | Self::UnreachablePeer(_) => StatusCode::CONFLICT,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::PreconditionRequired(..)) => {
                 StatusCode::PRECONDITION_REQUIRED

@@ -30,7 +30,7 @@ use body::UploadBudget;
 use error::ErrorMessage;
 use http::{Method, StatusCode, Uri};
 use livetier_node::build_error_response;
-pub use recovery::FORCE_RECOVERY_PATH;
+pub use recovery::{FORCE_RECOVERY_PATH, RUNNING_ORIGINS_HEADER};
 use request::REVISION_HEADER;
 
 use crate::Origin;

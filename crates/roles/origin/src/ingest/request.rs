@@ -155,7 +155,7 @@ impl IngestRequest {
         self.parse_header(EPOCH_HEADER, "the epoch of a stream")
     }
 
-    fn parse_header<T: FromStr>(
+    pub fn parse_header<T: FromStr>(
         &self,
         name: HeaderName,
         description: &str,

@@ -46,7 +46,7 @@ pub(super) enum Input {
     ReleaseProposal(ProposalId, Option<ReplicaId>),
     RecordUpload,
     Read(oneshot::Sender<()>),
-    ForceRecovery,
+    ForceRecovery(Vec<ReplicaId>),
     DiscardHistory(ReplicaId, oneshot::Sender<bool>),
     BeginShutdown,
 }
@@ -181,7 +181,7 @@ impl Driver {
             }
             Input::RecordUpload => self.replica.record_upload(),
             Input::Read(reply) => self.reads.push_back((self.replica.request_read(), reply)),
-            Input::ForceRecovery => self.replica.force_recovery(),
+            Input::ForceRecovery(required) => self.replica.force_recovery(&required),
             Input::DiscardHistory(kept, reply) => {
                 _ = reply.send(self.replica.discard_history(kept))
             }
@@ -324,7 +324,7 @@ impl Driver {
             );
         }
         if status.are_all_disks_old {
-            self.replica.force_recovery();
+            self.replica.force_recovery(&ReplicaId::ALL);
         }
         status
     }

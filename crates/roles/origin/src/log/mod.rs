@@ -15,9 +15,12 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 pub(crate) use driver::Driver;
 use driver::Input;
-use livetier_consensus::{Disk, DiskPosition, Envelope, Phase, Replica, ReplicaId, ReplicaStatus};
+use livetier_consensus::{
+    Disk, DiskPosition, Envelope, MAX_PAYLOAD_BYTES, Phase, Replica, ReplicaId, ReplicaStatus,
+};
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -196,25 +199,28 @@ impl ReplicatedLog {
     /// Sends `proposal` until it is applied here, or the result is dropped.
     pub async fn submit_proposal(&self, proposal: Proposal) -> PendingCommit {
         let (reply, receiver) = oneshot::channel();
-        self.send_input(Input::Propose(proposal.id, proposal.encode(), reply))
-            .await;
+        match encode_within_limit(&proposal) {
+            Ok(payload) => (self.send_input(Input::Propose(proposal.id, payload, reply))).await,
+            Err(rejection) => _ = reply.send(Err(rejection)),
+        }
         PendingCommit(receiver)
     }
 
     /// Like [`Self::submit_proposal`], but sends nothing before [`Self::release_proposal`]. Also returns
-    /// a message with which `leader` can propose it meanwhile.
+    /// a message with which `leader` can propose it meanwhile, unless it is too large.
     pub async fn hold_proposal(
         &self,
         proposal: Proposal,
         leader: ReplicaId,
-    ) -> (Envelope, PendingCommit) {
+    ) -> (Option<Envelope>, PendingCommit) {
+        let Ok(payload) = encode_within_limit(&proposal) else {
+            return (None, self.submit_proposal(proposal).await);
+        };
         let (reply, receiver) = oneshot::channel();
         let create_input =
-            |message| Input::HoldProposal(proposal.id, proposal.encode(), reply, leader, message);
-        (
-            self.call_driver(create_input).await,
-            PendingCommit(receiver),
-        )
+            |message| Input::HoldProposal(proposal.id, payload, reply, leader, message);
+        let message = self.call_driver(create_input).await;
+        (Some(message), PendingCommit(receiver))
     }
 
     /// Sends a held proposal: at once, or after a timeout if `proposer` has it and still leads.
@@ -258,8 +264,9 @@ impl ReplicatedLog {
     }
 
     /// See [`Replica::force_recovery`].
-    pub async fn force_recovery(&self) {
-        self.send_input(Input::ForceRecovery).await;
+    pub async fn force_recovery(&self, required_replicas: Vec<ReplicaId>) {
+        self.send_input(Input::ForceRecovery(required_replicas))
+            .await;
     }
 
     /// See [`Replica::discard_history`].
@@ -302,6 +309,17 @@ impl ReplicatedLog {
         self.send_input(create_input(sender)).await;
         wait_for_reply(receiver).await
     }
+}
+
+fn encode_within_limit(proposal: &Proposal) -> Result<Bytes, Rejection> {
+    let payload = proposal.encode();
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        return Err(Rejection::Invalid(format!(
+            "the request takes {} bytes in the origins' log, but can take at most {MAX_PAYLOAD_BYTES}",
+            payload.len()
+        )));
+    }
+    Ok(payload)
 }
 
 /// The driver drops a reply only when the origin stops.

@@ -29,7 +29,7 @@ const MAX_FILE_COUNT: usize = 4096;
 pub(crate) struct PositionFile {
     file: File,
     position: Option<DiskPosition>,
-    /// The previous process on this disk has written `position`.
+    /// There is a position, and the disk does not show that it has run without it since.
     pub is_continued: bool,
 }
 
@@ -61,7 +61,9 @@ impl PositionFile {
         if Some(link) != previous_link
             && let Err(error) = write_link(&node.data_dir, link)
         {
-            tracing::warn!(%error, "cannot write {LINK_PATH}, so a restart will wait for both peers");
+            tracing::warn!(%error, "cannot write {LINK_PATH}");
+            // An outdated link would make the next restart wait for both peers.
+            let _ = fs::remove_file(node.data_dir.join(LINK_PATH));
         }
         result
     }
@@ -106,7 +108,8 @@ impl PositionFile {
             .filter_map(read_position)
             .max_by_key(|stored| stored.position.get_progress());
         let previous_id = previous_link.map(|link| link.file_id);
-        let is_continued = (stored.as_ref()).is_some_and(|stored| stored.file_id == previous_id);
+        let is_continued = (stored.as_ref())
+            .is_some_and(|stored| previous_id.is_none_or(|id| stored.file_id == Some(id)));
         let position = stored.map(|stored| match is_continued {
             true => stored.position,
             false => stored.position.without_proof(),

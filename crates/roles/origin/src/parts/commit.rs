@@ -78,7 +78,7 @@ impl Origin {
     ) -> Result<PendingCommit, CommitError> {
         let id = proposal.id;
         let (message, commit) = self.log.hold_proposal(proposal, leader).await;
-        let mut unsent = Some(DelegatedProposal {
+        let mut unsent = message.map(|message| DelegatedProposal {
             checksums: staged.list_checksums(),
             pinned_until_ms: staged.pinned_until_ms,
             message,

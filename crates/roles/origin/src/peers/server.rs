@@ -16,15 +16,13 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use livetier_consensus::MAX_MESSAGE_BYTES;
 use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_node::Role;
 use livetier_timeline::{Checksum, MAX_PART_BYTES};
 use serde::Deserialize;
 use tokio::net::{TcpListener, TcpStream};
-use tokio_util::{
-    codec::{FramedRead, LengthDelimitedCodec},
-    io::StreamReader,
-};
+use tokio_util::{codec::LengthDelimitedCodec, io::StreamReader};
 
 use super::{
     CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PART_BATCHES_PATH,
@@ -134,7 +132,9 @@ async fn select_version(headers: HeaderMap) -> impl IntoResponse {
 
 async fn receive_messages(State(origin): State<Arc<Origin>>, body: Body) {
     let reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
-    let mut frames = FramedRead::new(reader, LengthDelimitedCodec::new());
+    let mut frames = (LengthDelimitedCodec::builder())
+        .max_frame_length(MAX_MESSAGE_BYTES)
+        .new_read(reader);
     while let Some(Ok(frame)) = frames.next().await {
         match livetier_encoding::decode(&frame) {
             Ok(envelope) => origin.log.deliver_message(envelope).await,

@@ -7,8 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use axum::body::to_bytes;
+use http::{StatusCode, header::AUTHORIZATION};
 use livetier_cluster::{Topology, provision_directory};
-use livetier_node::{CONFIG_FILE_NAME, NodeContext, TokenScope};
+use livetier_node::{CONFIG_FILE_NAME, NodeContext, TokenEntry, TokenScope};
 use livetier_store::Options;
 use livetier_timeline::Checksum;
 use parking_lot::Mutex;
@@ -17,6 +19,7 @@ use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
 };
+use tower::ServiceExt;
 
 use super::{
     Random,
@@ -30,6 +33,8 @@ use crate::{Origin, ingest, log::Operation, peers};
 
 pub const NAMES: [&str; 3] = ["origin-1", "origin-2", "origin-3"];
 pub const FAST_DELAY: Duration = Duration::from_millis(3);
+/// May publish only the stream `other`.
+pub const LIMITED_TOKEN: &str = "limited";
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Cluster {
@@ -41,6 +46,7 @@ pub struct Cluster {
     pub loss: Option<Loss>,
     pub publishers: Process,
     pub ingest_token: String,
+    pub admin_token: String,
     /// The directory of the configuration.
     pub directory: PathBuf,
     acknowledgements: mpsc::UnboundedReceiver<AcknowledgedPart>,
@@ -85,6 +91,10 @@ impl Cluster {
             ..Options::default()
         });
         config.origin.max_disk_bytes = store_options.max_bytes;
+        config.tokens.push(TokenEntry {
+            streams: Some(vec!["other".into()]),
+            ..TokenEntry::new(TokenScope::Ingest, LIMITED_TOKEN)
+        });
         let config = provision_directory(directory, config)?;
         let random = Random::new(Mutex::new(random));
         let (sender, acknowledgements) = mpsc::unbounded_channel();
@@ -96,6 +106,7 @@ impl Cluster {
             loss: None,
             publishers: Process::default(),
             ingest_token: config.read_token(TokenScope::Ingest)?,
+            admin_token: config.read_token(TokenScope::Admin)?,
             directory: directory.into(),
             acknowledgements,
             started_at: Instant::now(),
@@ -214,6 +225,22 @@ impl Cluster {
             }
         }
         Ok(false)
+    }
+
+    /// Sends `request` with `token` to the origin `index`, and returns the status and the body.
+    pub async fn send_request(
+        &self,
+        index: usize,
+        token: &str,
+        request: http::request::Builder,
+        body: String,
+    ) -> Result<(StatusCode, String)> {
+        let server = self.network.find_server(index).context("down")?;
+        let request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+        let response = server.ingest.oneshot(request.body(body)?).await?;
+        let status = response.status();
+        let body = to_bytes(response.into_body(), usize::MAX).await?;
+        Ok((status, String::from_utf8(body.into())?))
     }
 
     pub fn find_leader(&self) -> Option<usize> {

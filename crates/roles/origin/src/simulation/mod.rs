@@ -15,6 +15,7 @@ mod network;
 mod process;
 mod publisher;
 mod readiness;
+mod requests;
 mod restores;
 mod schedule;
 mod sites;

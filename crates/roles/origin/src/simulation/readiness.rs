@@ -93,3 +93,20 @@ fn follower_that_cannot_write_its_log_is_not_ready() {
     })
     .unwrap();
 }
+
+#[test]
+fn leader_whose_log_cannot_commit_is_not_ready() {
+    run_in_virtual_time(0, async |mut schedule| {
+        let cluster = &mut schedule.cluster;
+        cluster.publishers.killed.cancel();
+        let follower = find_ready_follower(cluster).await?;
+        for index in [follower, (follower + 1) % 3] {
+            cluster.machines[index].disk.lock().is_sync_failing = true;
+        }
+        let is_none_ready = |cluster: &Cluster| !cluster.machines.iter().any(Machine::is_ready);
+        ensure!(cluster.run_until(2 * TIMEOUT, is_none_ready).await?);
+        cluster.heal_faults().await?;
+        find_ready_follower(cluster).await.map(drop)
+    })
+    .unwrap();
+}

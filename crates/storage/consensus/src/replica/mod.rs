@@ -56,6 +56,8 @@ pub struct Replica {
     log: Log,
     commit_index: u64,
     applied: LogId,
+    /// When `applied` last advanced.
+    applied_at: Duration,
     snapshot_index: u64,
     persistence: Persistence,
     /// `None` once this replica holds everything that it may have confirmed before its start.
@@ -104,6 +106,8 @@ pub struct ReplicaStatus {
     pub leader: Option<ReplicaId>,
     /// The last entry that [`Replica::take_committed`] or a snapshot has supplied.
     pub applied: LogId,
+    /// For how long [`Replica::take_committed`] has supplied no entry.
+    pub commit_age: Duration,
     /// The size of the applied entries that no snapshot covers.
     pub uncompacted_bytes: u64,
     /// The peer from which the driver must fetch a snapshot for [`Replica::adopt_snapshot`].
@@ -125,6 +129,8 @@ pub struct ReplicaStatus {
     pub has_disk_failed: bool,
     /// For how long the current write to the log file has been in progress.
     pub write_age: Duration,
+    /// Whether each peer has reported its log to the recovery in progress.
+    pub has_report: [bool; 3],
     /// Whether each replica answers pings, by [`ReplicaId::index`].
     pub is_reachable: [bool; 3],
     /// Whether the round trip to each replica is long enough to be worth saving.
@@ -208,6 +214,7 @@ impl Replica {
             commit_index: snapshot.index.max(log.find_used_branch_index()),
             log,
             applied: snapshot,
+            applied_at: Duration::ZERO,
             snapshot_index: snapshot.index,
             persistence: Persistence::default(),
             recovery: Some(Recovery::default()),
@@ -333,6 +340,7 @@ impl Replica {
     }
 
     /// Submits a non-empty `payload` to the leader. It may be lost, and may commit more than once.
+    /// The leader drops one that exceeds [`crate::MAX_PAYLOAD_BYTES`].
     pub fn propose_entry(&mut self, payload: Bytes) {
         match &self.role {
             Role::Follower(following) => self.forward_proposal(following.leader, payload),
@@ -381,6 +389,7 @@ impl Replica {
             term: entry.term,
             index,
         };
+        self.applied_at = self.now;
         Some((self.applied, entry.clone()))
     }
 
@@ -460,6 +469,7 @@ impl Replica {
             term: self.term,
             leader,
             applied: self.applied,
+            commit_age: self.now - self.applied_at,
             uncompacted_bytes: self.log.count_bytes_after(self.snapshot_index)
                 - self.log.count_bytes_after(self.applied.index),
             snapshot_source: self.kept_peer.or(snapshot_source),
@@ -471,6 +481,7 @@ impl Replica {
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),
             has_disk_failed: self.persistence.has_failed(),
             write_age: self.persistence.get_write_age(self.now),
+            has_report: ReplicaId::ALL.map(|id| self.has_report(id)),
             is_reachable,
             is_distant: self.links.each_ref().map(Link::is_distant),
             is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),

@@ -32,6 +32,8 @@ pub(super) struct Recovery {
     reports: [Option<LogSummary>; 3],
     /// When the permission to force this recovery expires.
     forced_until: Duration,
+    /// The replicas that this permission does not allow to be left out.
+    required_replicas: Vec<ReplicaId>,
     is_validated: bool,
     has_begun_generation: bool,
     is_copy: bool,
@@ -50,11 +52,13 @@ impl Recovery {
 
 impl Replica {
     /// Lets this replica recover with one peer's report, or although two replicas have lost entries.
-    /// Entries that only the missing replica and a lost disk held are lost.
-    pub fn force_recovery(&mut self) {
+    /// Entries that only the missing replica and a lost disk held are lost. The missing replica is
+    /// never one of `required_replicas`.
+    pub fn force_recovery(&mut self, required_replicas: &[ReplicaId]) {
         let expires_at = self.now + FORCE_TIMEOUT + self.get_election_timeout();
         if let Some(recovery) = &mut self.recovery {
             recovery.forced_until = expires_at;
+            recovery.required_replicas = required_replicas.into();
         }
     }
 
@@ -173,7 +177,9 @@ impl Replica {
             report.last = report.last.min(previous.last);
         }
         recovery.reports[from.index()] = Some(report);
-        let may_force = self.now < recovery.forced_until;
+        let may_force = self.now < recovery.forced_until
+            && (recovery.required_replicas.iter())
+                .all(|&id| id == self.id || recovery.reports[id.index()].is_some());
         let has_begun_generation = recovery.has_begun_generation;
         let is_complete = self.iter_reports().count() == 2 && !self.is_majority_lost();
         // A second disk was lost before this replica had copied its entries.

@@ -11,7 +11,7 @@ use livetier_encoding::protocol::VERSION_4;
 
 use super::{Replica, Role};
 use crate::{
-    Entry, LogId, ReplicaId,
+    Entry, LogId, MAX_PAYLOAD_BYTES, ReplicaId,
     message::{Acceptance, Append, Message},
 };
 
@@ -127,7 +127,8 @@ impl Replica {
     }
 
     pub(super) fn append_proposal(&mut self, payload: Bytes) {
-        let has_capacity = self.log.count_bytes_after(self.commit_index) < MAX_UNCOMMITTED_BYTES;
+        let has_capacity = self.log.count_bytes_after(self.commit_index) < MAX_UNCOMMITTED_BYTES
+            && payload.len() <= MAX_PAYLOAD_BYTES;
         if matches!(self.role, Role::Leader(_)) && has_capacity && self.is_last_branch_committed() {
             self.log.push_entry(Entry {
                 term: self.term,

@@ -20,7 +20,7 @@ pub fn force_recovery(cluster: &mut Cluster, index: usize) {
         .as_mut()
         .unwrap()
         .replica
-        .force_recovery();
+        .force_recovery(&[]);
 }
 
 pub fn assert_phase_persists(cluster: &mut Cluster, index: usize, expected: Phase) {

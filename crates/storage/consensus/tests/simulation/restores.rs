@@ -144,7 +144,7 @@ fn recover_without_one(cluster: &mut Cluster) -> Result<(), Violation> {
 fn force_recoveries(cluster: &mut Cluster, ids: &[ReplicaId]) {
     for id in ids {
         let process = cluster.machines[id.index()].process.as_mut().unwrap();
-        process.replica.force_recovery();
+        process.replica.force_recovery(&[]);
     }
 }
 

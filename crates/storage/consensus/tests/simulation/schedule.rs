@@ -101,7 +101,7 @@ pub fn run_clients(cluster: &mut Cluster, defect: Option<Defect>) -> Result<(), 
     for machine in &mut cluster.machines {
         machine.backups.push(machine.files.clone());
         if let (Some(process), Some(Defect::RecoveryWithOnePeer)) = (&mut machine.process, defect) {
-            process.replica.force_recovery();
+            process.replica.force_recovery(&[]);
         }
     }
     for _ in 0..cluster.random.random_range(0..max_step_count) {

@@ -33,12 +33,12 @@ use tokio::time::sleep;
 use tower::{ServiceExt, util::Oneshot};
 
 use super::{
-    cluster::{Cluster, Machine},
+    cluster::{Cluster, Machine, NAMES},
     disk::Image,
     read_seeds,
     schedule::run_in_virtual_time,
 };
-use crate::{Origin, log::Operation};
+use crate::{FORCE_RECOVERY_PATH, Origin, RUNNING_ORIGINS_HEADER, log::Operation};
 use tails::{DISK_FAULTS, list_rival_faults};
 
 const STREAM: &str = "first";
@@ -239,7 +239,7 @@ impl Run {
     async fn force_recovery(&mut self, indices: &[usize]) -> Result<()> {
         self.start_origins(indices).await?;
         for &index in indices {
-            self.get_origin(index).log.force_recovery().await;
+            self.get_origin(index).log.force_recovery(Vec::new()).await;
         }
         sleep(SETTLING_TIME).await;
         self.publish_parts(indices).await
@@ -280,7 +280,7 @@ impl Run {
                 .any(|status| status.phase == Phase::MajorityLost)
             {
                 for origin in &origins {
-                    origin.log.force_recovery().await;
+                    origin.log.force_recovery(Vec::new()).await;
                 }
             } else if self.cluster.machines.iter().all(Machine::is_ready) {
                 return self.record_timelines();
@@ -529,6 +529,32 @@ fn location_has_the_incarnation_although_the_stream_is_deleted_before_the_reply(
         let expected = format_part_path(&stream, TrackId(0), index);
         assert_eq!(upload.await?.headers()[LOCATION], expected);
         Ok(())
+    };
+    run_scenario(1, scenario).unwrap();
+}
+
+#[test]
+fn forced_recovery_leaves_out_no_origin_that_the_operator_reaches() {
+    let scenario = async |run: &mut Run| {
+        run.cluster.machines[2].process.pause_for(4 * SETTLING_TIME);
+        (run.restore_disks(&[0, 1], 0, RestoreKind::CopyWithoutReboot)).await;
+        run.start_origins(&[0, 1]).await?;
+        for index in [0, 1] {
+            let origin = run.get_origin(index);
+            ensure!(origin.log.get_status().phase == Phase::MajorityLost);
+            let request =
+                Request::post(FORCE_RECOVERY_PATH).header(RUNNING_ORIGINS_HEADER, NAMES.join(","));
+            let token = &run.cluster.admin_token;
+            let (status, body) = (run
+                .cluster
+                .send_request(index, token, request, String::new()))
+            .await?;
+            ensure!(status == 409 && body.contains(NAMES[2]), "{status}: {body}");
+            origin.log.force_recovery(ReplicaId::ALL.into()).await;
+        }
+        sleep(SETTLING_TIME).await;
+        run.resume_cluster(2).await?;
+        run.publish_and_check().await
     };
     run_scenario(1, scenario).unwrap();
 }
