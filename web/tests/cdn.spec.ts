@@ -12,7 +12,6 @@ for (const [name, startCdn] of Object.entries(CDN_STARTERS)) {
     openPlayer,
   }) => {
     const stream = `paid-${name}`;
-    await cluster.runCommand("playback-token add-key");
     const cacheToken = await cluster.runCommand("token create --scope cache");
     await cluster.configureEdges("protected_streams", ["paid-*"]);
     await cluster.configureEdges("trusted_proxies", ["127.0.0.1"]);

@@ -33,6 +33,14 @@ async function listSegments(player: Player) {
   return [...new Set(msns)].sort((first, second) => first - second);
 }
 
+/** Returns the media time that lies between `playedRanges`. */
+function measureSkippedSeconds(playedRanges: { start: number; end: number }[]) {
+  const gaps = playedRanges.map(
+    ({ start }, index) => start - (playedRanges[index - 1]?.end ?? start),
+  );
+  return gaps.reduce((sum, gap) => sum + gap, 0);
+}
+
 for (const [index, { kind, file }] of PLAYERS.entries()) {
   test(`${kind} starts over and plays clips from ${file}`, async ({
     cluster,
@@ -51,7 +59,12 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       const player = await openRange(`start=${date}&steering=true`);
       await player.playFor(6);
       expect((await listSegments(player)).slice(0, 3)).toEqual([20, 21, 22]);
-      expect((await player.getState()).latencies.at(-1)).toBeGreaterThan(75);
+      const { latencies, playedRanges, playbackRate } = await player.getState();
+      // The start is 80 s before the end of the history. The upper bound only excludes wrong dates.
+      expect(latencies.at(-1)).toBeGreaterThan(75);
+      expect(latencies.at(-1)).toBeLessThan(1000);
+      expect(measureSkippedSeconds(playedRanges)).toBeLessThan(0.5);
+      expect(playbackRate).toBe(1);
       await player.page.close();
     });
     await test.step("finished clip", async () => {
@@ -83,13 +96,13 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       await player.waitUntil(
         ({ playedSeconds, hasEnded }) => playedSeconds > 10 && (hasEnded || !canEnd),
       );
+      expect(measureSkippedSeconds((await player.getState()).playedRanges)).toBeLessThan(0.5);
     });
   });
 }
 
 test("ffmpeg copies a protected clip in both formats", async ({ cluster, processes }) => {
   const getTime = await publishHistory(cluster, processes, "goal");
-  await cluster.runCommand("playback-token add-key");
   await cluster.configureEdges("protected_streams", ["goal"]);
   const token = await cluster.runCommand("playback-token create --stream goal");
   const baseUrl = `${cluster.getNode("edge-1").http_url}/live/goal`;

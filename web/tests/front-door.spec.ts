@@ -11,7 +11,6 @@ test("viewers join through HAProxy, with their own address, while its first edge
   openPlayer,
   request,
 }) => {
-  await cluster.runCommand("playback-token add-key");
   await cluster.configureEdges("protected_streams", ["door"]);
   await cluster.configureEdges("proxy_protocol_peers", [HAPROXY_SOURCE]);
   cluster.startCommand(processes, "publish --stream door --demo --prefill 8");
@@ -47,7 +46,6 @@ test("a listed page sends credentials, and its viewer stops when its token is re
   openPlayer,
   siteUrl,
 }) => {
-  await cluster.runCommand("playback-token add-key");
   await cluster.configureEdges("protected_streams", ["leak"]);
   await cluster.configureEdges("credential_origins", [siteUrl]);
   cluster.startCommand(processes, "publish --stream leak --demo --prefill 8");

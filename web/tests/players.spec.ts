@@ -68,7 +68,6 @@ test("all players carry a playback token across pathways", async ({
   stream,
   openPlayer,
 }) => {
-  await cluster.runCommand("playback-token add-key");
   await cluster.configureEdges("protected_streams", ["paid"]);
   cluster.startCommand(processes, "publish --stream paid --demo --prefill 8");
   await cluster.waitForSegment("paid", 4);

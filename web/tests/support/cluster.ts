@@ -46,6 +46,8 @@ export class Cluster {
     const path = join(this.directory, "cluster.json");
     await expect.poll(() => existsSync(path) || up.exitCode !== null).toBe(true);
     this.file = JSON.parse(await readFile(path, "utf8"));
+    // Tests share the cluster, which allows only four keys.
+    await this.runCommand("playback-token add-key");
   }
 
   async stop() {

@@ -70,6 +70,11 @@ export class PlaybackProbe {
       cues: Array.from(this.#video.textTracks)
         .flatMap((track) => Array.from(track.activeCues ?? []))
         .map((cue) => String(Reflect.get(cue, "text"))),
+      playedRanges: Array.from({ length: this.#video.played.length }, (_, index) => ({
+        start: this.#video.played.start(index),
+        end: this.#video.played.end(index),
+      })),
+      playbackRate: this.#video.playbackRate,
       durationSeconds: this.#video.duration,
       videoHeight: this.#video.videoHeight,
       videoFrames: this.#video.getVideoPlaybackQuality().totalVideoFrames,

@@ -30,8 +30,7 @@ pub enum ClipEnd {
     Open,
     /// Before the segment with this number.
     Msn(u64),
-    /// At a date that had no segment yet when the clip was resolved, in Unix milliseconds of
-    /// [`livetier_timeline::SegmentHeader::date_us`].
+    /// At a program date, in Unix milliseconds, that had no segment yet when the clip was resolved.
     Scheduled(u64),
 }
 
@@ -86,9 +85,15 @@ impl StreamListing {
         let windows = (self.definition.track_ids()).map(|track| &self.get_boundaries(track).window);
         let msns = (windows.filter(|window| !window.is_empty()).cloned())
             .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end));
-        let mut entries = (msns.unwrap_or_default())
-            .filter_map(|msn| self.find_reference_entry(msn))
-            .filter(|entry| entry.closed);
+        let msns = match msns {
+            Some(msns) => msns,
+            None if self.tracks.iter().any(|track| track.has_begun()) => {
+                return Err(ClipError::NoMedia);
+            }
+            None => 0..0,
+        };
+        let mut entries =
+            (msns.start..self.find_open_msn(msns)).filter_map(|msn| self.find_reference_entry(msn));
         let start_us = range.start_us.saturating_add(DATE_TOLERANCE_US);
         // A held request is resolved again for each publication, so this case needs no search.
         let horizon_us = 3 * self.definition.target_duration_us() as i64;
@@ -153,34 +158,33 @@ impl StreamListing {
 
     /// Returns the number after the last segment of `clip` in `track`, once that segment is complete.
     pub(crate) fn find_clip_end(&self, track: TrackId, clip: Clip) -> Option<u64> {
-        let listing = &self.tracks[usize::from(track)];
-        let window = &self.get_boundaries(track).window;
-        let incomplete_msn = listing.next_position().map(|position| position.msn);
-        let end_msn = match clip.end {
-            ClipEnd::Open => None,
-            ClipEnd::Msn(msn) => Some(msn).filter(|&msn| Some(msn) <= incomplete_msn),
-            ClipEnd::Scheduled(date_ms) => {
-                let end_us = i64::try_from(date_ms.saturating_mul(1000)).unwrap_or(i64::MAX);
-                let end_us = end_us - SCHEDULE_TOLERANCE_US;
-                let msn = listing.partition_msns(|entry| entry.header.date_us < end_us);
-                let reaches_end = |last: Entry| {
-                    last.closed && last.header.date_us + i64::from(last.duration_us) >= end_us
-                };
-                let last = msn.checked_sub(1).and_then(|msn| listing.get_entry(msn));
-                (msn < window.end || last.is_some_and(reaches_end))
-                    .then(|| msn.max(clip.first_msn.saturating_add(1)))
-                    .filter(|&msn| Some(msn) <= incomplete_msn)
-            }
-        };
-        end_msn.or_else(|| self.has_track_ended(track).then_some(window.end))
+        let next = self.tracks[usize::from(track)].next_position();
+        let (end_msn, is_final) = self.find_common_end(clip);
+        match is_final && next.is_some_and(|next| end_msn <= next.msn) {
+            true => Some(end_msn),
+            false => (self.has_track_ended(track))
+                .then(|| end_msn.min(self.get_boundaries(track).window.end)),
+        }
     }
 
     /// Returns the listed segments of `clip` in `track`.
     pub(crate) fn find_clip_msns(&self, track: TrackId, clip: Clip) -> Range<u64> {
         let window = &self.get_boundaries(track).window;
-        let end_msn = self.find_clip_end(track, clip).unwrap_or(window.end);
         let first_msn = clip.first_msn.clamp(window.start, window.end);
-        first_msn..end_msn.max(first_msn)
+        first_msn..self.find_common_end(clip).0.clamp(first_msn, window.end)
+    }
+
+    /// Whether the next part of `track` may lie after the end of `clip`.
+    pub(crate) fn has_reached_clip_end(&self, track: TrackId, clip: Clip) -> bool {
+        matches!(clip.end, ClipEnd::Scheduled(date_ms)
+            if self.find_scheduled_end(track, clip.first_msn, date_ms).is_some())
+    }
+
+    /// Whether no segment of `clip` has left the window.
+    pub(crate) fn has_clip_start(&self, clip: Clip) -> bool {
+        (self.definition.media_track_ids())
+            .map(|track| &self.get_boundaries(track).window)
+            .any(|window| window.contains(&clip.first_msn))
     }
 
     /// Whether `track` has a segment in `clip` that is no gap, or can still get one.
@@ -207,6 +211,52 @@ impl StreamListing {
         Some(entry.header.date_us)
     }
 
+    /// Returns the number before which the segments of all tracks belong to `clip`, and whether that
+    /// is final. A scheduled clip has each segment that any audio or video track needs to reach its end,
+    /// so the number never falls, whichever track is listed first.
+    fn find_common_end(&self, clip: Clip) -> (u64, bool) {
+        let date_ms = match clip.end {
+            ClipEnd::Open => return (u64::MAX, false),
+            ClipEnd::Msn(msn) => return (msn, true),
+            ClipEnd::Scheduled(date_ms) => date_ms,
+        };
+        let mut end_msn = clip.first_msn.saturating_add(1);
+        let (mut is_reached, mut is_pending) = (false, false);
+        for track in self.definition.media_track_ids() {
+            let track_end = self.find_scheduled_end(track, clip.first_msn, date_ms);
+            end_msn = end_msn.max(track_end.unwrap_or(self.get_boundaries(track).window.end));
+            is_reached |= track_end.is_some();
+            is_pending |= track_end.is_none() && self.is_running(track);
+        }
+        (end_msn, is_reached && !is_pending)
+    }
+
+    /// Returns the number after the segment with which `track` first reaches `date_ms` from `first_msn`
+    /// on. Program dates rise within a run, and can fall between two runs.
+    fn find_scheduled_end(&self, track: TrackId, first_msn: u64, date_ms: u64) -> Option<u64> {
+        let listing = &self.tracks[usize::from(track)];
+        let end_us = i64::try_from(date_ms.saturating_mul(1000)).unwrap_or(i64::MAX);
+        let limit_us = end_us - SCHEDULE_TOLERANCE_US;
+        let is_before = |entry: Entry| entry.get_program_dates_us().end < limit_us;
+        let (_, msns) = listing.iter_runs_from(first_msn).find(|(_, msns)| {
+            let last = (msns.clone().next_back()).and_then(|msn| listing.get_entry(msn));
+            last.is_some_and(|last| last.header.msn >= first_msn && !is_before(last))
+        })?;
+        let msn = listing.partition_msns(|entry| {
+            let msn = entry.header.msn;
+            msn < msns.start.max(first_msn) || (msn < msns.end && is_before(entry))
+        });
+        Some(msn + u64::from(listing.get_entry(msn)?.get_program_dates_us().start < limit_us))
+    }
+
+    /// Returns the first of `msns` whose reference segment can still grow, or else their end.
+    fn find_open_msn(&self, msns: Range<u64>) -> u64 {
+        let next_positions = self.tracks.iter().filter_map(|track| track.next_position());
+        (next_positions.map(|next| next.msn))
+            .filter(|&msn| (self.find_reference_entry(msn)).is_some_and(|entry| !entry.closed))
+            .fold(msns.end, u64::min)
+    }
+
     fn is_running(&self, track: TrackId) -> bool {
         let listing = &self.tracks[usize::from(track)];
         listing.has_begun() && !listing.is_dead() && !self.has_track_ended(track)
@@ -227,17 +277,14 @@ impl StreamListing {
         while last.get_program_dates_us().end < limit_us {
             match later_entries.next() {
                 Some(next) if next.get_program_dates_us().start < limit_us => last = next,
-                None if !self.ended => {
-                    let date_us = end_us.saturating_sub(last.header.program_date_offset_us);
-                    return Ok(ClipEnd::Scheduled(date_us.max(0) as u64 / 1000));
-                }
+                None if !self.ended => return Ok(ClipEnd::Scheduled(end_us.max(0) as u64 / 1000)),
                 _ => break,
             }
         }
         Ok(ClipEnd::Msn(last.header.msn + 1))
     }
 
-    /// Returns segment `msn` of the first track with media there, and prefers video.
+    /// Returns the longest video segment `msn`, or without video the longest of any track.
     fn find_reference_entry(&self, msn: u64) -> Option<Entry> {
         self.find_entry(msn, true)
             .or_else(|| self.find_entry(msn, false))
@@ -246,7 +293,8 @@ impl StreamListing {
     fn find_entry(&self, msn: u64, needs_video: bool) -> Option<Entry> {
         (self.definition.tracks.iter().zip(&self.tracks))
             .filter(|(definition, _)| !needs_video || definition.kind == TrackKind::Video)
-            .find_map(|(_, track)| track.get_entry(msn).filter(|entry| !entry.is_gap))
+            .filter_map(|(_, track)| track.get_entry(msn).filter(|entry| !entry.is_gap))
+            .max_by_key(|entry| (entry.duration_us, entry.closed))
     }
 }
 

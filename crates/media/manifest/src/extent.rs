@@ -51,6 +51,8 @@ pub struct Extent {
     /// The first segment that `EXT-X-SKIP` does not replace.
     pub first_written_msn: u64,
     pub first_msn_with_parts: u64,
+    /// The playlist has `EXT-X-ENDLIST`.
+    pub has_end_tag: bool,
 }
 
 /// The segment numbers from which every [`Extent`] of one track follows in constant time.
@@ -95,26 +97,33 @@ impl StreamListing {
             return None;
         }
         let mut first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
-        let mut first_msn_with_parts = boundaries.first_msn_with_parts;
+        let mut end_msn = boundaries.window.end;
         if let Span::Clip(clip) = request.span {
             let msns = self.find_clip_msns(track, clip);
-            first_msn = msns.start;
-            if !has_ended && listing.next_position()?.msn <= clip.first_msn {
+            (first_msn, end_msn) = (msns.start, msns.end);
+            // The requested part is listed, but another track decides whether the clip has it.
+            let is_undecided = end_msn < boundaries.window.end
+                && (request.next_position).is_some_and(|next| !listing.lists_part(next, end_msn));
+            if !has_ended && (is_undecided || listing.next_position()?.msn <= clip.first_msn) {
                 return None;
             }
-            // The tracks of a clip need not end together. See `has_unplayable_last_part`.
-            if has_ended {
-                first_msn_with_parts = msns.end;
-            }
         }
+        // hls.js loads no further part of a segment once it has the end tag, so the last parts come first.
+        let has_end_tag = has_ended
+            && !request.next_position.is_some_and(|next| {
+                next.msn >= boundaries.live_msn.max(first_msn) && listing.lists_part(next, end_msn)
+            });
+        let mut first_msn_with_parts = boundaries.first_msn_with_parts;
         let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
-        if let Some(next) = request.next_position {
+        if has_end_tag {
+            // The tracks of a clip need not end together.
+            if matches!(request.span, Span::Clip(_)) || self.has_unplayable_last_part(track) {
+                first_msn_with_parts = end_msn;
+            }
+        } else if let Some(next) = request.next_position {
             // A viewer inside a segment must not load it whole, and hls.js loads parts only if their
             // list starts in a segment before its own.
-            let lacks_parts = next.part > 0
-                && (boundaries.live_msn..=first_msn_with_parts).contains(&next.msn)
-                && !(has_ended && Some(next) > listing.last_position());
-            if lacks_parts {
+            if next.part > 0 && (boundaries.live_msn..=first_msn_with_parts).contains(&next.msn) {
                 first_msn_with_parts = next.msn.saturating_sub(2).max(boundaries.live_msn);
             }
             skip_end_msn = skip_end_msn.min(next.msn).min(first_msn_with_parts);
@@ -125,10 +134,11 @@ impl StreamListing {
             first_msn,
             first_written_msn: skip_end_msn.min(boundaries.unskippable_msn).max(first_msn),
             first_msn_with_parts,
+            has_end_tag,
         })
     }
 
-    /// Whether the playlist of `track` with `span` has `EXT-X-ENDLIST`.
+    /// Whether the playlist of `track` with `span` gets no further part.
     #[inline]
     pub fn has_playlist_ended(&self, track: TrackId, span: Span) -> bool {
         match span {
@@ -161,10 +171,7 @@ impl StreamListing {
             live_msn: listing.find_window(definition.live_window_us()).start,
             max_first_msn: listing.find_window(MIN_SPAN_US).start.max(window.start),
             unskippable_msn: listing.find_window(kept_us).start,
-            first_msn_with_parts: match self.has_unplayable_last_part(track) {
-                true => window.end,
-                false => self.find_first_msn_with_parts(track),
-            },
+            first_msn_with_parts: self.find_first_msn_with_parts(track),
             window,
         }
     }

@@ -1,6 +1,7 @@
 //! The prefix of a stream that an edge lists, in a form that is cheap to copy and to extend.
 
 use std::{
+    cmp::Ordering,
     collections::{HashMap, VecDeque},
     ops::Range,
     sync::{Arc, OnceLock},
@@ -213,6 +214,16 @@ impl TrackListing {
             msn: segment.header.msn,
             part: segment.parts.len().saturating_sub(1) as u32,
         })
+    }
+
+    /// Whether the segments before `end_msn` have the part at `position`, or a later one.
+    pub(crate) fn lists_part(&self, position: Position, end_msn: u64) -> bool {
+        let has_part = |segment: &Segment| (position.part as usize) < segment.parts.len().max(1);
+        match position.msn.saturating_add(1).cmp(&end_msn) {
+            Ordering::Less => true,
+            Ordering::Equal => self.get_recent_segment(position.msn).is_none_or(has_part),
+            Ordering::Greater => false,
+        }
     }
 
     /// Like [`Self::last_position`], but it does not fall when the last segment expires.

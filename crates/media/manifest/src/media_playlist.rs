@@ -10,7 +10,7 @@ use livetier_timeline::{
 };
 
 use crate::{
-    Date, Document, MediaFile, MediaName, Span, StreamListing, TrackListing,
+    ClipEnd, Date, Document, MediaFile, MediaName, Span, StreamListing, TrackListing,
     document::Fragment,
     encryption::{SegmentKey, write_key_tags},
     extent::{Extent, SKIP_BOUNDARY},
@@ -44,7 +44,11 @@ impl StreamListing {
         let discontinuity_sequence = first.map_or(0, |header| header.discontinuity_sequence);
         let mut text = String::with_capacity(4096);
         write_header(&mut text, definition, first_msn, discontinuity_sequence);
-        if matches!(span, Span::Clip(_)) {
+        if let Span::Clip(clip) = span {
+            // Shaka would otherwise take the playlist for a sliding window, and leave its start.
+            if !matches!(clip.end, ClipEnd::Msn(_)) && self.has_clip_start(clip) {
+                text.push_str("#EXT-X-PLAYLIST-TYPE:EVENT\n");
+            }
             // Shaka ignores an offset of 0.
             text.push_str("#EXT-X-START:TIME-OFFSET=0.001\n");
         }
@@ -58,11 +62,11 @@ impl StreamListing {
         let blocks @ [first, .., last] = &listing.history[block_index..block_end] else {
             writer.write_segments(&mut text, next_msn..end_msn);
             let Some(date_ranges) = date_ranges else {
-                write_trailer(&mut text, self, track, span);
+                write_trailer(&mut text, self, extent);
                 return text.into();
             };
             let mut trailer = String::new();
-            write_trailer(&mut trailer, self, track, span);
+            write_trailer(&mut trailer, self, extent);
             let [text, trailer] = [text, trailer].map(Fragment::new);
             return Document::from_fragments(vec![text, date_ranges, trailer]);
         };
@@ -70,7 +74,7 @@ impl StreamListing {
         let (mut tail, mut trailer) = (String::new(), String::new());
         writer.write_segments(&mut text, next_msn..first.msns().end);
         writer.write_segments(&mut tail, last.msns().end..end_msn);
-        write_trailer(&mut trailer, self, track, span);
+        write_trailer(&mut trailer, self, extent);
         let mut fragments = vec![listing.recent_fragments.get_or_insert(text)];
         writer.render_blocks(&mut fragments, &blocks[1..]);
         fragments.push(listing.recent_fragments.get_or_insert(tail));
@@ -99,13 +103,16 @@ fn write_header(
     );
 }
 
-fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span: Span) {
-    if stream.has_playlist_ended(track, span) {
+fn write_trailer(text: &mut String, stream: &StreamListing, extent: Extent) {
+    let Extent { track, span, .. } = extent;
+    if extent.has_end_tag {
         return text.push_str("#EXT-X-ENDLIST\n");
     }
     let listing = &stream.tracks[usize::from(track)];
+    let is_last_part = stream.has_playlist_ended(track, span)
+        || matches!(span, Span::Clip(clip) if stream.has_reached_clip_end(track, clip));
     // Shaka would wait for the hinted part instead of loading the substitutes.
-    if !listing.is_substituted() {
+    if !listing.is_substituted() && !is_last_part {
         let hint =
             MediaName::for_part(&stream.incarnations[usize::from(track)], listing.part_end())
                 .to_hls_name(&stream.definition.tracks[usize::from(track)]);

@@ -25,6 +25,8 @@ pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_PLAYLIST_LAG: Duration = Duration::from_secs(3);
 /// A part this many indices beyond the preload hint is still held.
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
+/// In part targets. A player holds back three, so it has not reached the end by then.
+const END_TAG_DELAY: u32 = 2;
 /// In part targets. A key frame overruns its interval by 0.6 on a saturated thread, and by 1 on a link.
 const MAX_ROUND_DELAY: f64 = 0.75;
 
@@ -211,14 +213,22 @@ impl StreamLimits {
 }
 
 impl DecisionInputs<'_> {
-    pub fn decide_playlist(&self, directive: Option<Directive>, needs_barrier: bool) -> Decision {
-        if self.has_ended {
-            // The playlist is final, but the stream may have been deleted.
-            return match needs_barrier && !self.timeline.is_after(self.arrived_at) {
-                true => self.hold(Decision::WaitForProbe, self.timeline),
-                false => Decision::Serve,
-            };
+    /// Decides about a playlist that gets no further part. `is_last_reload` is a blocking reload that
+    /// gets `EXT-X-ENDLIST`. Its viewer first has time to load the last parts, which hls.js would not do later.
+    pub fn decide_ended_playlist(&self, is_last_reload: bool, needs_barrier: bool) -> Decision {
+        // The playlist is final, but the stream may have been deleted.
+        if needs_barrier && !self.timeline.is_after(self.arrived_at) {
+            return self.hold(Decision::WaitForProbe, self.timeline);
         }
+        let end_tag_at = self.arrived_at + END_TAG_DELAY * self.limits.part_target;
+        match is_last_reload && self.now < end_tag_at && !self.timeline.is_closing {
+            true => Decision::WaitForProbe,
+            false => Decision::Serve,
+        }
+    }
+
+    /// Decides about a playlist that can still grow.
+    pub fn decide_playlist(&self, directive: Option<Directive>, needs_barrier: bool) -> Decision {
         match directive.filter(|&directive| !self.is_listed(directive)) {
             Some(directive) if self.is_too_far_ahead(directive) => {
                 self.refuse_after_barrier(Refusal::TooFarAhead)
@@ -391,6 +401,31 @@ mod tests {
         assert_eq!(delays_ms, [0.0, 300.0, 200.0, 100.0, 0.0]);
         let durations_ms = rounds.map(|round| to_ms(round.max_duration));
         assert_eq!(durations_ms, [700.0, 600.0, 500.0, 400.0, 400.0]);
+    }
+
+    #[test]
+    fn blocking_reload_gets_the_end_tag_two_part_targets_after_its_arrival() {
+        let (arrived_at, limits) = (Instant::now(), StreamLimits::from(&build_definition(1)));
+        let confirmation = Confirmation::new(arrived_at);
+        for (is_last_reload, part_count, expected) in [
+            (false, 0, Decision::Serve),
+            (true, 1, Decision::WaitForProbe),
+            (true, 2, Decision::Serve),
+        ] {
+            let inputs = DecisionInputs {
+                limits: &limits,
+                progress: &TrackProgress::default(),
+                has_ended: true,
+                timeline: confirmation,
+                listing: confirmation,
+                arrived_at,
+                now: arrived_at + part_count * limits.part_target,
+            };
+            assert_eq!(
+                inputs.decide_ended_playlist(is_last_reload, false),
+                expected
+            );
+        }
     }
 
     #[test]

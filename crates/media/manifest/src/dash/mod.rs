@@ -58,6 +58,8 @@ pub struct DashOptions<'a> {
 #[derive(Debug)]
 pub(crate) struct RenderedPeriods {
     text: Arc<Fragment>,
+    /// The date of the oldest listed segment.
+    first_date_us: Option<i64>,
     /// The end of the listed segments, of which the last may still grow.
     end_us: i64,
 }
@@ -97,9 +99,6 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
     writer.write_base_urls(&mut root);
     if !writer.is_static {
         writer.write_locations(&mut root);
-    }
-    // A latency target would bring a viewer who has started over back to the live edge.
-    if !writer.is_static && stream.clip.is_none() {
         writer.write_service_description(&mut root);
     }
     Some(Document::from_fragments(vec![
@@ -120,6 +119,7 @@ fn render_periods(
         let period = periods::find_expired_period(stream)?;
         write_period_start(&mut text, stream, &period, None);
         return Some(RenderedPeriods {
+            first_date_us: None,
             end_us: period.end_us(),
             text: Fragment::new(text + " </Period>\n"),
         });
@@ -136,7 +136,10 @@ fn render_periods(
         text.push_str(" </Period>\n");
     }
     let last = periods.last()?;
+    let first_entries =
+        (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
     Some(RenderedPeriods {
+        first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
         end_us: match stream.ended && presentation == Presentation::Live {
             true => last.get_common_end_us(),
             false => last.end_us(),
@@ -194,7 +197,7 @@ impl ManifestWriter<'_> {
                 " type=\"dynamic\" availabilityStartTime=\"1970-01-01T00:00:00Z\" publishTime=\"{}\" \
                  timeShiftBufferDepth=\"PT{}S\" suggestedPresentationDelay=\"PT{}S\"",
                 Date(self.get_publish_time_us()),
-                Seconds(self.stream.definition.window_us()),
+                Seconds(self.get_buffer_depth_us()),
                 Seconds(self.get_presentation_delay_us()),
             );
         }
@@ -214,6 +217,18 @@ impl ManifestWriter<'_> {
             );
         }
         text.push_str(">\n");
+    }
+
+    /// Players leave the positions beyond this depth. The window counts media, so outages extend it.
+    /// A viewer who starts over at the oldest segment stays behind it by the time that it took to start.
+    fn get_buffer_depth_us(&self) -> u64 {
+        let definition = &self.stream.definition;
+        let now_us = self.options.clock_us.max(self.get_publish_time_us());
+        let age_us = (now_us - self.periods.first_date_us.unwrap_or(now_us)).max(0) as u64;
+        definition.window_us().max(match self.stream.clip {
+            Some(_) => age_us + definition.live_window_us(),
+            None => age_us.saturating_sub(definition.max_segment_duration_us()),
+        })
     }
 
     /// The first manifest of a clip has the age of its start, which is where players then begin.
@@ -312,6 +327,12 @@ impl ManifestWriter<'_> {
     }
 
     fn write_service_description(&self, text: &mut String) {
+        // A viewer who has started over has no latency to keep.
+        if self.stream.clip.is_some() {
+            return text.push_str(
+                " <ServiceDescription id=\"0\">\n  <PlaybackRate min=\"1\" max=\"1\"/>\n </ServiceDescription>\n",
+            );
+        }
         // Beyond the maximum, dash.js seeks to the live edge by its own clock. After an encoder's stall
         // that position does not exist, so the maximum exceeds the window.
         let target_ms = self.get_latency_us() / 1000;

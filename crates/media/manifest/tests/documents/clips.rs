@@ -132,7 +132,70 @@ fn scheduled_clip_is_live_until_its_last_segment_is_complete() {
         let manifest = render_manifest(&listing.get_clip_listing(clip), &DIRECT, false).unwrap();
         assert_eq!(manifest.contains("Duration=\"PT8.000S\""), has_ended);
         assert!(!manifest.contains("<Latency"));
+        assert_eq!(
+            manifest.contains(r#"<PlaybackRate min="1" max="1"/>"#),
+            !has_ended
+        );
     }
+}
+
+#[test]
+fn start_over_is_an_event_until_its_first_segment_expires() {
+    let mut fixture = Fixture::new(&["v0"], 40);
+    fixture.publish_segments(&["v0"], 10);
+    let clip = resolve_clip(&fixture.extend_listing(0), 4.0, None).unwrap();
+    for is_event in [true, false] {
+        fixture.publish_segments(&["v0"], 10);
+        let text = render_playlist(&fixture.extend_listing(0), Span::Clip(clip), false).unwrap();
+        assert_eq!(text.contains("#EXT-X-PLAYLIST-TYPE:EVENT\n"), is_event);
+        assert_eq!(text.contains("s102.m4s"), is_event);
+    }
+}
+
+#[test]
+fn clip_has_the_segment_in_which_one_rendition_stopped() {
+    let mut fixture = Fixture::new(&["v0", "v1"], 7200);
+    fixture.publish_segments(&["v0", "v1"], 4);
+    fixture.publish_parts("v0", 1);
+    fixture.publish_parts("v1", 6);
+    for _ in ["before the padding", "after it"] {
+        let listing = fixture.extend_listing(0);
+        for (start_s, expected) in [(9.5, "clip-104-105"), (3.0, "clip-101-105")] {
+            let clip = resolve_clip(&listing, start_s, Some(9.9)).unwrap();
+            assert_eq!(clip.to_string(), expected);
+        }
+        fixture.insert_gaps("v0", 107);
+    }
+}
+
+#[test]
+fn range_of_a_stream_whose_media_has_expired_has_no_media() {
+    let mut fixture = Fixture::new(&["v0"], 20);
+    let result = resolve_clip(&fixture.extend_listing(0), 0.0, Some(4.0));
+    assert_eq!(result, Err(ClipError::Pending));
+    fixture.publish_segments(&["v0"], 5);
+    fixture.advance_clock(300);
+    let result = resolve_clip(&fixture.extend_listing(0), 0.0, Some(4.0));
+    assert_eq!(result, Err(ClipError::NoMedia));
+}
+
+#[test]
+fn buffer_depth_covers_the_oldest_segment_after_an_outage() {
+    let mut fixture = Fixture::new(&["v0"], 60);
+    fixture.publish_segments(&["v0"], 10);
+    fixture.insert_discontinuity();
+    fixture.received_at_us += 100_000_000;
+    fixture.publish_segments(&["v0"], 5);
+    let listing = fixture.extend_listing(0);
+    let read_depth_s = |listing: &StreamListing| -> f64 {
+        let text = render_manifest(listing, &DIRECT, false).unwrap();
+        let (_, rest) = text.split_once("timeShiftBufferDepth=\"PT").unwrap();
+        rest.split_once('S').unwrap().0.parse().unwrap()
+    };
+    // The first segment begins 110 s before the live edge.
+    assert!((107.0..=110.0).contains(&read_depth_s(&listing)));
+    let clip = resolve_clip(&listing, 0.0, None).unwrap();
+    assert!(read_depth_s(&listing.get_clip_listing(clip)) >= 120.0);
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn period_keeps_its_timing_while_the_window_moves() {
     for expected in [
         r#"<Period id="0000000000000001-0-100" start="PT1800000000.000S">"#,
         r#"availabilityTimeOffset="1.500" availabilityTimeComplete="false""#,
-        r#"<Latency referenceId="0" target="4500" min="3000" max="40000"/>"#,
+        r#"<Latency referenceId="1" target="4500" min="3000" max="40000"/>"#,
         "<Location>manifest.mpd?a&amp;b</Location>",
     ] {
         assert!(text.contains(expected), "{expected} is not in {text}");

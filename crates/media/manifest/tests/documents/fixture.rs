@@ -9,7 +9,7 @@ use serde_json::json;
 
 const STREAM: &str = "final";
 /// 2027-01-15T08:00:00Z.
-const START_DATE_US: i64 = 1_800_000_000_000_000;
+pub const START_DATE_US: i64 = 1_800_000_000_000_000;
 
 pub struct Fixture {
     pub sequencer: Sequencer,
@@ -20,6 +20,8 @@ pub struct Fixture {
     /// Added to the decode time of each published part.
     pub decode_offset_us: u64,
     pub received_at_us: i64,
+    /// The date that the next published part states.
+    pub next_date_us: Option<i64>,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
     listings: Vec<Arc<TrackListing>>,
 }
@@ -64,6 +66,7 @@ impl Fixture {
             has_decode_times: true,
             decode_offset_us: 0,
             received_at_us: START_DATE_US,
+            next_date_us: None,
             listings,
         };
         let definition = serde_json::from_value(definition).unwrap();
@@ -126,7 +129,7 @@ impl Fixture {
                     last: position.part + 1 == self.parts_per_segment,
                 },
                 writer: String::new(),
-                date_us: None,
+                date_us: self.next_date_us.take(),
                 decode_time_us: self.has_decode_times.then(|| {
                     self.stream().tracks[usize::from(id)].end_us() + self.decode_offset_us
                 }),

@@ -8,5 +8,6 @@ mod descriptions;
 mod fixture;
 mod media_playlist;
 mod multivariant;
+mod scheduled_clips;
 mod signals;
 mod subtitles;

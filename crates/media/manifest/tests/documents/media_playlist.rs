@@ -334,8 +334,9 @@ fn merge_delta(delta: &str, full: &str) -> String {
     [header].into_iter().chain(skipped).chain([kept]).collect()
 }
 
-/// Whether a viewer who knows `known_part_count` parts of segment 102 gets its parts.
-fn has_parts_of_last_segment(listing: &StreamListing, known_part_count: u32) -> bool {
+/// Returns whether a viewer who knows `known_part_count` parts of segment 102 gets its parts, and
+/// whether it gets the end tag.
+fn describe_last_reload(listing: &StreamListing, known_part_count: u32) -> (bool, bool) {
     let request = PlaylistRequest {
         next_position: Some(Position {
             msn: 102,
@@ -343,15 +344,12 @@ fn has_parts_of_last_segment(listing: &StreamListing, known_part_count: u32) -> 
         }),
         ..create_request(Span::Dvr, false)
     };
-    listing
-        .find_extent(TrackId(0), request)
-        .unwrap()
-        .first_msn_with_parts
-        <= 102
+    let extent = listing.find_extent(TrackId(0), request).unwrap();
+    (extent.first_msn_with_parts <= 102, extent.has_end_tag)
 }
 
 #[test]
-fn ended_track_that_outlasts_the_other_kind_has_parts_only_for_a_viewer_who_lacks_some() {
+fn end_tag_follows_the_last_part_and_has_no_part_that_outlasts_the_other_kind() {
     for video_part_count in [5, 6] {
         let mut fixture = Fixture::new(&["a0", "v0"], 7200);
         fixture.publish_parts("a0", 6);
@@ -365,12 +363,10 @@ fn ended_track_that_outlasts_the_other_kind_has_parts_only_for_a_viewer_who_lack
             "{text}"
         );
         assert!(text.ends_with("s102.m4s\n#EXT-X-ENDLIST\n"), "{text}");
-        for known_part_count in 0..=2 {
-            assert_eq!(
-                has_parts_of_last_segment(&listing, known_part_count),
-                video_part_count == 6 || known_part_count == 1
-            );
-        }
+        assert_eq!(
+            [0, 1, 2].map(|known_part_count| describe_last_reload(&listing, known_part_count)),
+            [(true, false), (true, false), (video_part_count == 6, true)]
+        );
     }
 }
 
@@ -391,20 +387,6 @@ fn hint_has_a_duration_only_after_a_full_open_segment() {
         let text = render_playlist(&fixture.extend_listing(0), Span::From(0), false).unwrap();
         assert!(text.ends_with(expected_suffix), "{text}");
     }
-}
-
-/// An open bug: this viewer needs the parts in order not to load its segment twice.
-#[test]
-#[should_panic(expected = "hls.js waits for a part beyond the end of the video")]
-fn viewer_who_learns_of_the_last_part_with_the_end_can_end() {
-    let mut fixture = Fixture::new(&["a0", "v0"], 7200);
-    fixture.publish_parts("a0", 6);
-    fixture.publish_parts("v0", 5);
-    fixture.end_stream();
-    assert!(
-        !has_parts_of_last_segment(&fixture.extend_listing(0), 1),
-        "hls.js waits for a part beyond the end of the video"
-    );
 }
 
 proptest! {

@@ -145,13 +145,14 @@ fn label_stays_text_and_names_stay_distinct() {
 
 #[test]
 fn each_live_period_has_a_reference_time_at_its_start() {
+    let ntp_time = (1_800_000_004u64 + 2_208_988_800) << 32;
     let text = render_manifest(&create_listing(&["v0", "a0"], &[]), &DELIVERY, false).unwrap();
     assert_contains(
         &text,
         &[
-            r#"<Latency referenceId="0""#,
+            r#"<Latency referenceId="1""#,
             r#"start="PT1800000004.000S""#,
-            r#"wallClockTime="2027-01-15T08:00:04.000Z" presentationTime="4000000""#,
+            &format!(r#"wallClockTime="{ntp_time}" presentationTime="4000000""#),
             r#"presentationTimeOffset="4000000""#,
             r#"<Resync type="0" dT="1000000"/>"#,
         ],

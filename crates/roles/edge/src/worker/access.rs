@@ -19,14 +19,13 @@ use crate::{
 /// Precedes the stream's name in the path at which a cache checks a viewer's token.
 pub const ACCESS_PREFIX: &str = "/access/";
 
-/// One thread's keys, revocations and clock.
+/// One thread's keys and revocations.
 #[derive(Default)]
 pub struct Authorizer {
     keys: Arc<PlaybackKeys>,
     config: Arc<Config>,
     /// Changes with `keys` and `config`, which invalidates every [`Grant`].
     generation: u32,
-    unix_time_s: u64,
 }
 
 /// The token that a connection presented last. The strings are inline, to save two cache misses.
@@ -77,7 +76,7 @@ impl Worker {
         }
         let token = route.find_token(request.query).unwrap_or_default();
         self.authorizer
-            .authorize(connection, stream, token)
+            .authorize(connection, stream, token, read_unix_time_s())
             .map(drop)
     }
 
@@ -93,11 +92,9 @@ impl Worker {
             return Ok(Response::create_access(Caching::Access, false));
         }
         let token = find_parameter(request.query, "token").unwrap_or_default();
-        let grant = self.authorizer.authorize(connection, stream_name, token)?;
-        let caching = match grant.expiry_s - self.authorizer.unix_time_s > ACCESS_LIFETIME_S {
-            true => Caching::Access,
-            false => Caching::Briefly,
-        };
+        let now_s = read_unix_time_s();
+        let grant = (self.authorizer).authorize(connection, stream_name, token, now_s)?;
+        let caching = select_access_caching(grant.expiry_s - now_s);
         Ok(Response::create_access(
             caching,
             grant.restriction.is_some(),
@@ -106,21 +103,21 @@ impl Worker {
 }
 
 impl Authorizer {
-    pub fn update(&mut self, keys: &Arc<PlaybackKeys>, config: &Arc<Config>, unix_time_s: u64) {
+    pub fn update(&mut self, keys: &Arc<PlaybackKeys>, config: &Arc<Config>) {
         if !Arc::ptr_eq(keys, &self.keys) || !Arc::ptr_eq(config, &self.config) {
             (self.keys, self.config) = (keys.clone(), config.clone());
             self.generation += 1;
         }
-        self.unix_time_s = unix_time_s;
     }
 
-    /// Checks that `token` lets the client of `connection` play `stream_name` now. The connection
+    /// Checks that `token` lets the client of `connection` play `stream_name` at `now_s`. The connection
     /// caches the signature check.
     fn authorize<'a>(
         &self,
         connection: &'a mut Connection,
         stream_name: &str,
         token: &str,
+        now_s: u64,
     ) -> Result<&'a Grant, Refusal> {
         let is_current = |grant: &Grant| {
             grant.generation == self.generation
@@ -131,7 +128,7 @@ impl Authorizer {
             connection.grant = self.create_grant(stream_name, token);
         }
         (connection.grant.as_ref())
-            .filter(|grant| self.unix_time_s < grant.expiry_s && grant.allows(connection.client))
+            .filter(|grant| now_s < grant.expiry_s && grant.allows(connection.client))
             .ok_or(Refusal::InvalidToken)
     }
 
@@ -173,5 +170,36 @@ impl Grant {
     fn allows(&self, client: IpAddr) -> bool {
         (self.restriction.as_ref())
             .is_none_or(|restriction| restriction.networks.contains_address(client))
+    }
+}
+
+/// A time that a timer refreshes would accept a token after its expiry.
+fn read_unix_time_s() -> u64 {
+    jiff::Timestamp::now().as_second().unsigned_abs()
+}
+
+/// Returns the longest caching that ends before a token expires. `remaining_s` counts the current
+/// second, and nginx keeps a response to the end of a second, which may be the next one.
+fn select_access_caching(remaining_s: u64) -> Caching {
+    match remaining_s.saturating_sub(2) {
+        0 => Caching::Never,
+        1..ACCESS_LIFETIME_S => Caching::Briefly,
+        ACCESS_LIFETIME_S.. => Caching::Access,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cached_check_ends_before_its_token() {
+        let expected = [
+            Caching::Never,
+            Caching::Briefly,
+            Caching::Briefly,
+            Caching::Access,
+        ];
+        assert_eq!([2, 3, 31, 32].map(select_access_caching), expected);
     }
 }

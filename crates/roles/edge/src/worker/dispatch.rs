@@ -173,9 +173,11 @@ impl Worker {
         };
         stream.report_demand(&self.shared.relay, now);
         let timeline = self.tracks.confirmation;
-        // A DASH manifest lists segments, so it needs the listing of every track to be current.
+        // These are rendered from the listings, so that of every track must be current.
         let confirm = |select| match kind {
-            DocumentKind::Dash => stream.find_oldest_confirmation(timeline, now, select),
+            DocumentKind::Dash | DocumentKind::Multivariant(_) => {
+                stream.find_oldest_confirmation(timeline, now, select)
+            }
             _ => timeline,
         };
         let hold_confirmation = confirm(|inputs| inputs.get_hold_confirmation());

@@ -286,11 +286,8 @@ impl Worker {
                 stream.is_protected = environment.config.edge.is_protected(&stream.listing.name);
             }
         }
-        self.authorizer.update(
-            &environment.keys,
-            &environment.config,
-            jiff::Timestamp::now().as_second().unsigned_abs(),
-        );
+        self.authorizer
+            .update(&environment.keys, &environment.config);
         self.environment = environment;
     }
 }

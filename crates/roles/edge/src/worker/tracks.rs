@@ -227,6 +227,16 @@ impl TrackService {
         let decision = match target {
             Target::Playlist { .. } if stream.is_superseded => Decision::Refuse(Refusal::NotFound),
             Target::Playlist {
+                playlist,
+                needs_barrier,
+                ..
+            } if stream.listing.has_playlist_ended(track, playlist.span) => {
+                let extent = stream.listing.find_extent(track, playlist);
+                let is_last_reload = playlist.next_position.is_some()
+                    && extent.is_some_and(|extent| extent.has_end_tag);
+                inputs.decide_ended_playlist(is_last_reload, needs_barrier)
+            }
+            Target::Playlist {
                 directive,
                 needs_barrier,
                 ..

@@ -7,7 +7,27 @@ use reqwest::Version;
 
 use crate::fixture::{PROTECTED_STREAM, TestEdge};
 
-test_both_versions!(token_covers_every_file_and_pathway_until_its_key_is_retired);
+test_both_versions!(
+    token_covers_every_file_and_pathway_until_its_key_is_retired,
+    token_is_refused_from_the_start_of_its_expiry_second,
+);
+
+/// A delay only makes the token older, so a busy machine cannot fail this.
+async fn token_is_refused_from_the_start_of_its_expiry_second(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let keys = PlaybackKeys::load(&edge.context.config().playback_keys_path()).unwrap();
+    let read_time = || std::time::UNIX_EPOCH.elapsed().unwrap();
+    for _ in 0..2 {
+        let expiry = std::time::Duration::from_secs(read_time().as_secs() + 1);
+        let token = keys.create_token(PROTECTED_STREAM, "viewer", expiry.as_secs());
+        let path = format!("/access/{PROTECTED_STREAM}?token={}", token.unwrap());
+        edge.fetch_status(&path).await;
+        while let Some(remaining) = expiry.checked_sub(read_time()) {
+            tokio::time::sleep(remaining).await;
+        }
+        assert_eq!(edge.fetch_status(&path).await, 403);
+    }
+}
 
 async fn token_covers_every_file_and_pathway_until_its_key_is_retired(version: Version) {
     let edge = TestEdge::start(version, 1).await;
