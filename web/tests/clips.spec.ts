@@ -33,11 +33,11 @@ async function listSegments(player: Player) {
   return [...new Set(msns)].sort((first, second) => first - second);
 }
 
-/** Returns the media time that lies between `playedRanges`. */
+/** Returns the media time between `playedRanges`. */
 function measureSkippedSeconds(playedRanges: { start: number; end: number }[]) {
-  const gaps = playedRanges.map(
-    ({ start }, index) => start - (playedRanges[index - 1]?.end ?? start),
-  );
+  // Chromium counts the first seek of dash.js, from 1970 to its period, as played.
+  const ranges = playedRanges.filter(({ start, end }) => end - start < 1e9);
+  const gaps = ranges.map(({ start }, index) => start - (ranges[index - 1]?.end ?? start));
   return gaps.reduce((sum, gap) => sum + gap, 0);
 }
 
