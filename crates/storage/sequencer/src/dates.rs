@@ -5,7 +5,7 @@ use std::ops::Range;
 use livetier_timeline::{DEAD_TRACK_GAP_COUNT, Segment, SegmentHeader, TrackId, TrackKind};
 
 use crate::{
-    PartUpload,
+    PartUpload, RuleVersion,
     editor::{Period, StreamEditor},
 };
 
@@ -25,6 +25,9 @@ impl StreamEditor<'_> {
     /// good at a buffered position, from which no player seeks. See `journal/bugs/v30-hole-in-video-only.md`.
     pub fn raise_period_date(&self, date_us: i64) -> i64 {
         let date_us = date_us.max(self.state.get_end_date(self.stream()).unwrap_or(i64::MIN));
+        if self.rule_version < RuleVersion::V4 {
+            return date_us;
+        }
         let find_media_end = |kind| {
             let tracks = self.stream().definition.track_ids();
             let ends_us =

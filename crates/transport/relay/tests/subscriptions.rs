@@ -1,5 +1,8 @@
 //! Which streams an edge loads and a shield prefetches, over real HTTP/2 and on Tokio's virtual clock.
 
+#[path = "support/version_3.rs"]
+mod version_3;
+
 use std::{
     collections::BTreeSet,
     sync::{
@@ -10,7 +13,7 @@ use std::{
 };
 
 use livetier_relay::{
-    FillError, Priority, Relay, RelayOptions, RelayRole, Transport,
+    FillError, LoadReport, Priority, Relay, RelayOptions, RelayRole, Transport,
     testing::{
         ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
     },
@@ -22,6 +25,7 @@ use livetier_wire::{CallerRole, Server, Source};
 use rand::{prelude::*, rngs::Xoshiro256PlusPlus};
 use tokio::time::sleep;
 use tokio_util::{io::InspectReader, sync::CancellationToken};
+use version_3::limit_to_version_3;
 
 const PART_INTERVAL: Duration = Duration::from_micros(333_333);
 /// More than the time for which a stream stays selected.
@@ -109,10 +113,42 @@ async fn part_of_an_unloaded_stream_is_unavailable_and_of_a_deleted_one_is_gone(
 /// Either upstream can deliver a record first, and either can be down.
 #[tokio::test(start_paused = true)]
 async fn barrier_covers_every_loaded_stream_while_streams_and_upstreams_change() {
+    change_streams_and_upstreams(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn barrier_covers_every_loaded_stream_with_upstreams_of_version_3() {
+    change_streams_and_upstreams(1).await;
+    change_streams_and_upstreams(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_report_returns_in_the_table_with_version_3() {
+    let upstream = [ScriptedUpstream::new()];
+    upstream[0].create_stream("stream", build_definition(1));
+    let (edge, _) = Relay::start(limit_to_version_3(
+        build_relay_options(RelayRole::Edge, &upstream),
+        1,
+    ));
+    let report = LoadReport {
+        status: [1, 0, 400, 443, 80].into(),
+        load: [300, 70_000, 9].into(),
+        ..LoadReport::default()
+    };
+    edge.set_load_report(report.clone());
+    sleep(Duration::from_secs(5)).await;
+    let entries = edge.watch_load_table().borrow().clone().unwrap().entries;
+    let values = entries.iter().map(|entry| (&entry.status, &entry.load));
+    assert!(values.eq([(&Some(report.status), &report.load)]));
+}
+
+/// The first `old_count` upstreams have protocol version 3.
+async fn change_streams_and_upstreams(old_count: usize) {
     for seed in 0..20 {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let upstreams = [0; 2].map(|_| ScriptedUpstream::new());
-        let (edge, _) = Relay::start(build_relay_options(RelayRole::Edge, &upstreams));
+        let options = build_relay_options(RelayRole::Edge, &upstreams);
+        let (edge, _) = Relay::start(limit_to_version_3(options, old_count));
         let mut requested = None;
         for _ in 0..400 {
             let name = format!("stream-{}", random.random_range(0..24));

@@ -4,7 +4,7 @@ use std::{
     io,
     str::FromStr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -17,24 +17,26 @@ use h2::{
     client::{ResponseFuture, SendRequest},
 };
 use http::{Method, Request, Response, StatusCode};
-use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS, VERSION_3};
 use livetier_timeline::Segment;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::watch,
+    sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, watch},
 };
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 
+pub use crate::progress::Progress;
 use crate::{
-    FeedMessage, FeedRequest, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
+    Feed, FeedMessage, FeedRequest, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
     OVERLOAD_HEADER, PARTS_HEADER, PartHeader, Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
-    framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
+    framing::{MAX_RESPONSE_BYTES, MessageReader, encode_message, read_chunks},
+    load::{CompatibleAnswer, CompatibleProbe},
+    mirror::Mirror,
     padding::PaddedTransport,
     progress::ProgressMonitor,
 };
-pub use crate::{framing::MessageReader, progress::Progress};
 
 /// 200 Mbit/s for one part at a round trip of 160 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -48,10 +50,31 @@ pub struct Connection {
     monitor: Arc<ProgressMonitor>,
     is_padded: Arc<AtomicBool>,
     loss_report: CancellationToken,
+    /// Set by the first subscription at a server of protocol version 3.
+    mirror: Arc<Mutex<Option<Mirror>>>,
+}
+
+/// The messages of a feed.
+pub struct FeedReader(FeedSource);
+
+enum FeedSource {
+    Server(MessageReader<FeedMessage>),
+    Mirror(OwnedMappedMutexGuard<Option<Mirror>, Mirror>, Feed),
 }
 
 /// The sending half of a probe stream.
-pub struct ProbeSender(SendStream<Bytes>);
+pub struct ProbeSender {
+    stream: SendStream<Bytes>,
+    /// Set when the server's response begins.
+    version: Arc<OnceLock<u16>>,
+}
+
+/// The receiving half of a probe stream.
+pub struct AnswerReader {
+    messages: MessageReader<ProbeAnswer>,
+    /// The length of the latest table, if the server has protocol version 3.
+    entry_count: Option<u32>,
+}
 
 /// A successful response to a fetch.
 pub struct PartResponse {
@@ -98,6 +121,7 @@ impl Connection {
                 monitor,
                 is_padded,
                 loss_report: CancellationToken::new(),
+                mirror: Arc::default(),
             },
             future,
         ))
@@ -118,12 +142,25 @@ impl Connection {
         self.loss_report.cancelled().await;
     }
 
-    /// Follows the records after `cursor`. Without a cursor, the first message is a tail.
-    pub async fn open_feed(
-        &self,
-        request: &FeedRequest,
-    ) -> Result<MessageReader<FeedMessage>, WireError> {
-        read_messages(self.post_message("/v1/feed", request).await?).await
+    /// Follows the records after the cursor of `request`. Without a cursor, they begin with a tail.
+    /// With a subscription, it may wait until the connection's previous reader is dropped.
+    pub async fn open_feed(&self, request: &FeedRequest) -> Result<FeedReader, WireError> {
+        if request.subscription.is_none() {
+            let (reader, _) = self.request_feed(request).await?;
+            return Ok(FeedReader(FeedSource::Server(reader)));
+        }
+        let mut slot = self.mirror.clone().lock_owned().await;
+        let mirror = match slot.take() {
+            Some(mirror) => mirror,
+            None => match self.request_feed(request).await? {
+                (reader, VERSION_3) if request.cursor.is_none() => Mirror::new(reader),
+                (_, VERSION_3) => Mirror::new(self.request_feed(&FeedRequest::default()).await?.0),
+                (reader, _) => return Ok(FeedReader(FeedSource::Server(reader))),
+            },
+        };
+        let feed = mirror.open_feed(request.clone());
+        let mirror = OwnedMutexGuard::map(slot, |slot| slot.insert(mirror));
+        Ok(FeedReader(FeedSource::Mirror(mirror, feed)))
     }
 
     /// Opens a probe stream. Probes can be sent before the future of the answers has completed.
@@ -132,12 +169,25 @@ impl Connection {
     ) -> Result<
         (
             ProbeSender,
-            impl Future<Output = Result<MessageReader<ProbeAnswer>, WireError>> + use<>,
+            impl Future<Output = Result<AnswerReader, WireError>> + use<>,
         ),
         WireError,
     > {
         let (response, stream) = self.send_request(Method::POST, "/v1/probes").await?;
-        Ok((ProbeSender(stream), read_messages(response)))
+        let version = Arc::<OnceLock<u16>>::default();
+        let sender = ProbeSender {
+            stream,
+            version: version.clone(),
+        };
+        let answers = async move {
+            let (messages, selected) = read_messages(response).await?;
+            _ = version.set(selected);
+            Ok(AnswerReader {
+                messages,
+                entry_count: (selected == VERSION_3).then_some(0),
+            })
+        };
+        Ok((sender, answers))
     }
 
     /// Returns one page of history. It is empty if the server has not loaded those segments.
@@ -147,8 +197,11 @@ impl Connection {
         request: HistoryRequest,
         mut report_progress: impl FnMut() + Send + 'static,
     ) -> Result<Vec<Segment>, WireError> {
-        let response = self.post_message("/v1/history", &request).await?.await?;
-        let chunks = read_chunks(check_status(response).await?.into_body());
+        let response = (self
+            .post_body("/v1/history", encode_message(&request)?)
+            .await?)
+            .await?;
+        let chunks = read_chunks(check_status(response).await?.0.into_body());
         let chunks = chunks.inspect(move |_| report_progress()).boxed();
         MessageReader::from_chunks(chunks, MAX_RESPONSE_BYTES)
             .read_message()
@@ -179,7 +232,7 @@ impl Connection {
             }
             _ => {}
         }
-        let response = check_status(response).await?;
+        let (response, _) = check_status(response).await?;
         if response.headers().contains_key(LOSS_HEADER) {
             self.loss_report.cancel();
         }
@@ -202,13 +255,21 @@ impl Connection {
         }))
     }
 
-    async fn post_message(
+    /// Also returns the selected protocol version.
+    async fn request_feed(
         &self,
-        path: &str,
-        message: &impl Serialize,
-    ) -> Result<ResponseFuture, WireError> {
+        request: &FeedRequest,
+    ) -> Result<(MessageReader<FeedMessage>, u16), WireError> {
+        let body = [
+            encode_message(&request.cursor)?,
+            encode_message(&request.subscription)?,
+        ];
+        read_messages(self.post_body("/v1/feed", body.concat().into()).await?).await
+    }
+
+    async fn post_body(&self, path: &str, body: Bytes) -> Result<ResponseFuture, WireError> {
         let (response, mut stream) = self.send_request(Method::POST, path).await?;
-        stream.send_data(encode_message(message)?, true)?;
+        stream.send_data(body, true)?;
         Ok(response)
     }
 
@@ -237,24 +298,54 @@ impl Connection {
 impl ProbeSender {
     /// Queues `probe` without waiting.
     pub fn send_probe(&mut self, probe: &Probe) -> Result<(), WireError> {
-        Ok(self.0.send_data(encode_message(probe)?, false)?)
+        let message = match self.version.get() {
+            None | Some(&VERSION_3) => encode_message(&CompatibleProbe::from(probe.clone())),
+            Some(_) => encode_message(probe),
+        };
+        Ok(self.stream.send_data(message?, false)?)
     }
 }
 
-async fn read_messages<T: DeserializeOwned>(
-    response: ResponseFuture,
-) -> Result<MessageReader<T>, WireError> {
-    let body = check_status(response.await?).await?.into_body();
-    Ok(MessageReader::new(body, MAX_RESPONSE_BYTES))
+impl AnswerReader {
+    /// Returns the next message. The end of the stream is an error. Cancellation loses no message.
+    pub async fn read_message(&mut self) -> Result<ProbeAnswer, WireError> {
+        let Some(entry_count) = &mut self.entry_count else {
+            return self.messages.read_message().await;
+        };
+        let answer: CompatibleAnswer = self.messages.read_message_as().await?;
+        Ok(answer.into_answer(entry_count))
+    }
 }
 
+impl FeedReader {
+    /// Returns the next message. The end of the stream is an error. Cancellation loses no message.
+    pub async fn read_message(&mut self) -> Result<FeedMessage, WireError> {
+        match &mut self.0 {
+            FeedSource::Server(reader) => reader.read_message().await,
+            FeedSource::Mirror(mirror, feed) => mirror.read_message(feed).await,
+        }
+    }
+}
+
+/// Also returns the selected protocol version.
+async fn read_messages<T: DeserializeOwned>(
+    response: ResponseFuture,
+) -> Result<(MessageReader<T>, u16), WireError> {
+    let (response, version) = check_status(response.await?).await?;
+    Ok((
+        MessageReader::new(response.into_body(), MAX_RESPONSE_BYTES),
+        version,
+    ))
+}
+
+/// Also returns the selected protocol version.
 async fn check_status(
     mut response: Response<RecvStream>,
-) -> Result<Response<RecvStream>, WireError> {
+) -> Result<(Response<RecvStream>, u16), WireError> {
     let status = response.status();
     if status == StatusCode::OK {
-        SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
-        return Ok(response);
+        let version = SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
+        return Ok((response, version));
     }
     let text = response
         .body_mut()

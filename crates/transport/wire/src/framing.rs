@@ -45,6 +45,11 @@ impl<T: DeserializeOwned> MessageReader<T> {
 
     /// Returns the next message. The end of the body is an error. Cancellation loses no message.
     pub async fn read_message(&mut self) -> Result<T, WireError> {
+        self.read_message_as().await
+    }
+
+    /// Like [`Self::read_message`], for a message of another type.
+    pub(crate) async fn read_message_as<U: DeserializeOwned>(&mut self) -> Result<U, WireError> {
         let frame = self.frames.next().await.ok_or(WireError::Closed)??;
         livetier_encoding::decode(&frame).map_err(|error| WireError::Encoding(error.to_string()))
     }

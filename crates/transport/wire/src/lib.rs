@@ -14,6 +14,7 @@ mod fetch;
 mod framing;
 mod load;
 mod message;
+mod mirror;
 mod padding;
 mod precedence;
 mod progress;

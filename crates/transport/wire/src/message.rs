@@ -73,8 +73,8 @@ pub enum ProbeError {
     NoLeaderAtMajority,
 }
 
-/// Opens a feed.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Opens a feed. Each field is a message of its own, and protocol version 3 has only the first.
+#[derive(Clone, Debug, Default)]
 pub struct FeedRequest {
     /// Without one, the feed begins with a tail.
     pub cursor: Option<Cursor>,

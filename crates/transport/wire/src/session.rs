@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
-use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS, VERSION_3};
 use livetier_timeline::Segment;
 use tokio::{
     sync::{Semaphore, watch},
@@ -19,14 +19,14 @@ use tokio::{
 };
 
 use crate::{
-    Caller, CallerRole, Cursor, Feed, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
-    LoadReport, OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe, ProbeAnswer, Server,
-    Source, Tier, WireError,
+    Caller, CallerRole, Cursor, Feed, FeedRequest, FetchError, FetchRequest, HistoryRequest,
+    LOSS_HEADER, LoadReplica, LoadReport, OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe,
+    ProbeAnswer, Server, Source, Tier, WireError,
     framing::{
         MAX_FEED_REQUEST_BYTES, MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset,
         send_bytes,
     },
-    load::LoadSubscriber,
+    load::{CompatibleAnswer, CompatibleProbe, LoadSubscriber},
 };
 
 const CLUSTER_MISMATCH_DELAY: Duration = Duration::from_secs(1);
@@ -106,9 +106,15 @@ impl<S: Source> Session<S> {
         mut responder: Responder,
         version: u16,
     ) -> Result<(), WireError> {
-        let request = MessageReader::new(body, MAX_FEED_REQUEST_BYTES)
-            .read_message()
-            .await?;
+        let mut messages = MessageReader::new(body, MAX_FEED_REQUEST_BYTES);
+        let request = FeedRequest {
+            cursor: messages.read_message().await?,
+            subscription: match version {
+                VERSION_3 => None,
+                _ => messages.read_message_as().await?,
+            },
+        };
+        drop(messages);
         let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
         let (source, backlog) = (&self.server.source, self.server.source.backlog());
         let mut feed = Feed::new(request, backlog);
@@ -142,9 +148,18 @@ impl<S: Source> Session<S> {
         let mut probes = MessageReader::new(body, MAX_REQUEST_BYTES);
         let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
         let (mut answers, mut subscriber) = (FuturesUnordered::new(), LoadSubscriber::default());
+        let mut whole_table = (version == VERSION_3).then(LoadReplica::default);
         loop {
+            let read_probe = async {
+                match version {
+                    VERSION_3 => {
+                        (probes.read_message_as::<CompatibleProbe>().await).map(Probe::from)
+                    }
+                    _ => probes.read_message().await,
+                }
+            };
             tokio::select! {
-                probe = probes.read_message(), if answers.len() < MAX_PENDING_PROBES => {
+                probe = read_probe, if answers.len() < MAX_PENDING_PROBES => {
                     let mut probe: Probe = probe?;
                     self.caller.rewind_pause.apply_probe(probe.pauses_rewinds);
                     let requests_table = probe.load.take().is_some_and(|report| self.record_report(report));
@@ -156,7 +171,14 @@ impl<S: Source> Session<S> {
                         let (loads, now) = (self.server.loads.lock(), Instant::now().into());
                         answer.load_update = loads.create_update(&self.caller.name, &mut subscriber, now);
                     }
-                    send_bytes(&mut stream, encode_message(&answer)?, false).await?;
+                    let message = match &mut whole_table {
+                        Some(replica) => {
+                            let table = answer.load_update.take().map(|update| replica.apply_update(update));
+                            encode_message(&CompatibleAnswer::new(answer, table.as_deref()))
+                        }
+                        None => encode_message(&answer),
+                    };
+                    send_bytes(&mut stream, message?, false).await?;
                 }
             }
         }

@@ -285,7 +285,7 @@ async fn other_protocol_version_is_refused_with_both_versions() {
     let message = response.body_mut().data().await.unwrap().unwrap();
     assert_eq!(
         message,
-        "protocol version 3 is supported, but the peer states \"0\"; upgrade the older node"
+        "protocol version 3-4 is supported, but the peer states \"0\"; upgrade the older node"
     );
 }
 

@@ -6,12 +6,16 @@
 mod registry;
 #[cfg(test)]
 mod tests;
+mod version_3;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::registry::{LoadRegistry, LoadSubscriber};
+pub(crate) use self::{
+    registry::{LoadRegistry, LoadSubscriber},
+    version_3::{CompatibleAnswer, CompatibleProbe},
+};
 
 /// A report with more numbers in its status or in its load is ignored.
 pub const MAX_LOAD_REPORT_NUMBERS: usize = 8;
