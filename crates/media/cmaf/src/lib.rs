@@ -26,7 +26,7 @@ pub use encryption::{Encryption, EncryptionScheme, KeyId, MAX_PSSH_BYTES, Pssh};
 pub use events::{EventMessage, SCTE35_SCHEME, is_event_section};
 pub use fragment::{Fragment, Sample};
 pub use init::{InitSection, MediaFormat};
-pub use reader::FragmentReader;
+pub use reader::{FragmentReader, MAX_OVERLAP_US};
 pub use sample_encryption::FragmentKey;
 pub use scte35::{Splice, SpliceError};
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
@@ -79,6 +79,19 @@ pub enum CmafError {
         object: &'static str,
         limit_bytes: usize,
     },
+}
+
+impl CmafError {
+    /// Whether the cause is a setting of the muxer, so that its other fragments fail too.
+    pub fn is_systematic(&self) -> bool {
+        matches!(
+            self,
+            Self::MissingBox(_)
+                | Self::TrackCount(_)
+                | Self::AbsoluteOffsets
+                | Self::TrackFragmentLayout
+        )
+    }
 }
 
 type Result<T> = std::result::Result<T, CmafError>;

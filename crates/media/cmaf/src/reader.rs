@@ -1,5 +1,7 @@
 //! Converts the fragments of an encoder to CMAF chunks that every player accepts.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 
 use crate::{
@@ -12,9 +14,11 @@ use crate::{
 const MIN_HOLE_US: i64 = 1_000_000;
 const MIN_HOLE_RATIO: u32 = 2;
 /// A longer step back is a jump of the timestamps, and not jitter.
-const MAX_OVERLAP_US: i64 = 1_000_000;
+pub const MAX_OVERLAP_US: i64 = 1_000_000;
 /// Gives the duration of a sample that spans a hole, if the regular duration is unknown.
 const DEFAULT_FRAME_RATE: u32 = 50;
+/// Covers [`MAX_OVERLAP_US`] at the highest frame rates, with one frame in each fragment.
+const MAX_RECENT_FRAGMENTS: usize = 512;
 
 /// Reads the consecutive fragments of one request or file.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +27,10 @@ pub struct FragmentReader {
     end_ticks: Option<i64>,
     /// The duration of the latest sample that spans no hole.
     regular_duration: Option<u32>,
+    /// From the start to the end of the newest sample that was returned.
+    newest_ticks: Option<(i64, i64)>,
+    /// The declared time and the data of the first sample of each recent fragment.
+    recent_samples: VecDeque<(i64, Bytes)>,
 }
 
 impl FragmentReader {
@@ -30,8 +38,8 @@ impl FragmentReader {
     /// hole in a request that starts with a fragment of one sample.
     pub fn with_sample_duration(duration_ticks: u32) -> Self {
         Self {
-            end_ticks: None,
             regular_duration: Some(duration_ticks),
+            ..Self::default()
         }
     }
 
@@ -42,6 +50,7 @@ impl FragmentReader {
     /// - has sync flags that contradict its video frames
     /// - starts at a negative decode time
     /// - overlaps the end of the previous fragment by whole samples, but by less than 1 s
+    /// - has a sample that lasts under 1 µs
     /// - has a sample that spans a hole, which then lies between two fragments
     ///
     /// The result is empty for a fragment without samples. The reader stays usable after an error.
@@ -55,16 +64,7 @@ impl FragmentReader {
 
         let mut samples = parsed.samples.clone();
         self.shorten_samples_at_holes(&mut samples, init);
-        // The `tfdt` field is unsigned, but muxers write an encoder's delay into it.
-        if !delay_samples(&mut samples, 0) {
-            return Err(CmafError::NegativeDecodeTime(samples[0].decode_time));
-        }
-        if let (Some(end_ticks), Some(first)) = (previous_end_ticks, samples.first())
-            && end_ticks - first.decode_time >= first.duration.into()
-            && init.convert_to_us(end_ticks - first.decode_time) < MAX_OVERLAP_US
-        {
-            delay_samples(&mut samples, end_ticks);
-        }
+        self.remove_overlap(&mut samples, init)?;
         if init.is_video() {
             samples.iter_mut().for_each(correct_flags);
         }
@@ -80,6 +80,38 @@ impl FragmentReader {
             .enumerate()
             .map(|(index, group)| write_fragment(&bytes, index == 0, parsed.track_id, group, init));
         fragments.collect()
+    }
+
+    /// Makes `samples` follow time 0 and the previous fragment, unless they repeat a fragment or their
+    /// timestamps have stepped back.
+    fn remove_overlap(&mut self, samples: &mut [Sample], init: &InitSection) -> Result<()> {
+        let Some((first, last)) = samples.first().zip(samples.last()) else {
+            return Ok(());
+        };
+        let (start_ticks, max_overlap_ticks) =
+            (first.decode_time, init.convert_to_ticks(MAX_OVERLAP_US));
+        // The `tfdt` field is unsigned, but muxers write an encoder's delay into it.
+        if last.end_time() <= -max_overlap_ticks {
+            return Err(CmafError::NegativeDecodeTime(start_ticks));
+        }
+        let (recent, identity) = (&mut self.recent_samples, (start_ticks, first.data.clone()));
+        recent.retain(|(ticks, _)| (start_ticks - ticks).abs() < max_overlap_ticks);
+        let overlapped = self.newest_ticks.filter(|&(last_ticks, end_ticks)| {
+            (start_ticks <= last_ticks || first.end_time() <= end_ticks)
+                && end_ticks - start_ticks < max_overlap_ticks
+        });
+        if overlapped.is_some() && recent.contains(&identity) {
+            return delay_samples(samples, 0, init);
+        }
+        if recent.len() == MAX_RECENT_FRAGMENTS {
+            recent.pop_front();
+        }
+        recent.push_back(identity);
+        delay_samples(samples, overlapped.map_or(0, |(_, end)| end), init)?;
+        self.newest_ticks = samples
+            .last()
+            .map(|last| (last.decode_time, last.end_time()));
+        Ok(())
     }
 
     fn shorten_samples_at_holes(&mut self, samples: &mut [Sample], init: &InitSection) {
@@ -101,28 +133,18 @@ impl FragmentReader {
     }
 }
 
-/// Moves the samples before `start_time` to consecutive decode times from it on. Their presentation
-/// times and the end of the last sample stay, so no other fragment or track has to move. Changes nothing
-/// and returns `false` if the samples end too early for that.
-fn delay_samples(samples: &mut [Sample], start_time: i64) -> bool {
-    let mut delayed = Vec::new();
-    for (decode_time, sample) in (start_time..).zip(&*samples) {
-        let delay = decode_time - sample.decode_time;
-        if delay <= 0 {
-            break;
-        }
-        let composition_offset = i32::try_from(i64::from(sample.composition_offset) - delay);
-        let has_room = delayed.len() + 1 < samples.len() || sample.end_time() > decode_time;
-        let (Ok(composition_offset), true) = (composition_offset, has_room) else {
-            return false;
-        };
-        delayed.push(Sample {
-            decode_time,
-            duration: (sample.end_time() - decode_time).max(1) as u32,
-            composition_offset,
-            ..sample.clone()
-        });
+/// Delays each sample until `start_time` and the end of the previous one, and makes it last at least
+/// 1 µs, so that its time in microseconds identifies it. Presentation times stay, so no other track
+/// has to move.
+fn delay_samples(samples: &mut [Sample], mut start_time: i64, init: &InitSection) -> Result<()> {
+    let min_duration = init.timescale.div_ceil(1_000_000);
+    for sample in samples {
+        let delay = (start_time - sample.decode_time).max(0);
+        sample.composition_offset = i32::try_from(i64::from(sample.composition_offset) - delay)
+            .map_err(|_| CmafError::OutOfRange("a composition time offset"))?;
+        sample.decode_time += delay;
+        sample.duration = (i64::from(sample.duration) - delay).max(min_duration.into()) as u32;
+        start_time = sample.end_time();
     }
-    samples[..delayed.len()].clone_from_slice(&delayed);
-    true
+    Ok(())
 }

@@ -246,16 +246,25 @@ fn negative_decode_times_are_removed_and_presentation_times_stay() {
         [(0, -2000), (1, -976), (48, 48), (1072, 1072)]
     );
     assert_eq!(fragments[0].end_ticks(), 2096);
+}
 
-    let priming = [TrackFragment::new(Some(-1024), &[1024])];
-    assert_eq!(
-        read_audio_times(reader, &priming),
-        Err(CmafError::NegativeDecodeTime(-1024))
-    );
-    assert_eq!(
-        read_audio_times(reader, &[TrackFragment::new(None, &[1024])]),
-        Ok(vec![(0, 1024)])
-    );
+#[test]
+fn fragment_before_time_0_is_delayed_unless_it_is_over_1_s_early() {
+    for (start_ticks, expected) in [
+        (-1024, [Ok(vec![(0, 1)]), Ok(vec![(1, 1024)])]),
+        (
+            -96_000,
+            [
+                Err(CmafError::NegativeDecodeTime(-96_000)),
+                Ok(vec![(0, 1024)]),
+            ],
+        ),
+    ] {
+        let reader = &mut FragmentReader::default();
+        let times = [start_ticks, 0]
+            .map(|ticks| read_audio_times(reader, &[TrackFragment::new(Some(ticks), &[1024])]));
+        assert_eq!(times, expected);
+    }
 }
 
 #[test]
@@ -266,6 +275,23 @@ fn overlap_of_whole_samples_is_removed_but_a_repetition_is_not() {
         let times = read_audio_times(reader, &[TrackFragment::new(Some(start_ticks), &[1024; 4])]);
         assert_eq!(times, Ok(vec![(expected_ticks, start_ticks + 4096)]));
     }
+}
+
+#[test]
+fn overlap_of_a_whole_fragment_is_carried_into_the_next() {
+    let reader = &mut FragmentReader::default();
+    let times = [
+        (Some(0), 3072),
+        (Some(1024), 1024),
+        (None, 1024),
+        (None, 1024),
+    ]
+    .map(|(time, duration)| {
+        let mut traf = TrackFragment::new(time, &[duration]);
+        traf.runs[0][0].2 = "equal".into();
+        read_audio_times(reader, &[traf]).unwrap()[0]
+    });
+    assert_eq!(times, [(0, 3072), (3072, 3073), (3073, 3074), (3074, 4096)]);
 }
 
 #[test]

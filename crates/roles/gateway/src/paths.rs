@@ -14,9 +14,9 @@ const AUDIO_EXTENSIONS: [&str; 3] = ["cmfa", "m4a", "isma"];
 const OTHER_MEDIA_EXTENSIONS: [&str; 5] = ["m4s", "mp4", "m4f", "fmp4", "cmaf"];
 const TEXT_EXTENSIONS: [&str; 7] = ["cmft", "cmfm", "ismt", "vtt", "webvtt", "srt", "ttml"];
 /// Words that tell an initialization section from a segment, and not one track from another.
-const ROLE_WORDS: [&str; 7] = [
-    "init", "header", "chunk", "segment", "seg", "media", "streams",
-];
+const SECTION_WORDS: [&str; 2] = ["init", "header"];
+const SEGMENT_WORDS: [&str; 3] = ["chunk", "segment", "seg"];
+const ROLE_WORDS: [&[&str]; 3] = [&SECTION_WORDS, &SEGMENT_WORDS, &["media", "streams"]];
 
 /// Where a track's initialization section was uploaded.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,7 +82,10 @@ pub(crate) fn name_track(
     section: &SectionFile,
     find_section: impl Fn(&str) -> Option<SectionFile>,
 ) -> Result<String, Failure> {
-    let mut name = derive_init_track(&section.file);
+    let mut name = match is_segment_file(section, &find_section) {
+        true => derive_segment_track(&section.file),
+        false => derive_init_track(&section.file),
+    };
     if find_section(&name).is_some_and(|other| {
         other.is_video != section.is_video
             && split_extension(&other.file).1 != split_extension(&section.file).1
@@ -91,6 +94,28 @@ pub(crate) fn name_track(
     }
     validate_name("track", &name).map_err(describe_invalid)?;
     Ok(name)
+}
+
+/// Whether the digits at the end of a file that starts with a section are a segment number, as in
+/// `hd/5.m4s`. In `audio2.mp4` and `init-stream1.m4s` they belong to the track's name.
+fn is_segment_file(
+    section: &SectionFile,
+    find_section: impl Fn(&str) -> Option<SectionFile>,
+) -> bool {
+    let (file, (track, number)) = (&*section.file, split_segment_number(&section.file));
+    let prefix =
+        strip_extension(file).trim_end_matches(|character: char| character.is_ascii_digit());
+    let has_own_word = !prefix.ends_with(|character: char| character.is_ascii_alphabetic());
+    let is_beside_section = find_section(&track).is_some_and(|known| {
+        known.is_video == section.is_video
+            && has_word(&known.file, &SECTION_WORDS)
+            && Path::new(&known.file).parent() == Path::new(file).parent()
+    });
+    number.is_some()
+        && !has_word(file, &SECTION_WORDS)
+        && find_section(&derive_init_track(file)).is_none()
+        && (has_word(prefix, &SEGMENT_WORDS)
+            || (has_own_word && (is_beside_section || has_extension(file, &["m4s"]))))
 }
 
 /// Returns the known track of a request that starts with a fragment, and its segment number.
@@ -205,15 +230,25 @@ fn strip_extension(file: &str) -> &str {
 }
 
 fn join_words(text: &str) -> String {
-    let words = text.split(|character: char| !character.is_ascii_alphanumeric());
-    let words: Vec<_> = words
-        .filter(|word| !word.is_empty() && !contains_word(&ROLE_WORDS, word))
+    let words: Vec<_> = split_words(text)
+        .filter(|word| !ROLE_WORDS.iter().any(|words| contains_word(words, word)))
         .collect();
     if words.is_empty() {
         "main".into()
     } else {
         words.join("-")
     }
+}
+
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric());
+    words.filter(|word| !word.is_empty())
+}
+
+/// Whether the last component of `file` has one of `words`.
+fn has_word(file: &str, words: &[&str]) -> bool {
+    let name = file.rsplit('/').next().unwrap_or(file);
+    split_words(name).any(|word| contains_word(words, word))
 }
 
 fn contains_word(words: &[&str], word: &str) -> bool {
@@ -277,6 +312,25 @@ mod tests {
             ),
         ] {
             assert_eq!(find_track(&[init_file], file), Some((name.into(), number)));
+        }
+    }
+
+    #[test]
+    fn segment_that_starts_with_a_section_belongs_to_its_track() {
+        for (files, expected) in [
+            (&["hd/init.mp4", "hd/5.m4s", "hd/6.m4s"][..], &["hd"][..]),
+            (&["hd_init.mp4", "hd_5.mp4"], &["hd"]),
+            (&["hd/1.m4s", "hd/2.m4s"], &["hd"]),
+            (&["hd/seg1.mp4", "hd/seg2.mp4"], &["hd"]),
+            (
+                &["init-stream0.m4s", "chunk-stream0-00005.m4s"],
+                &["stream0"],
+            ),
+            (&["init-0.m4s", "init-1.m4s"], &["0", "1"]),
+            (&["hd.mp4", "hd2.mp4", "hd-3.mp4"], &["hd", "hd-3", "hd2"]),
+            (&["hd/720.mp4", "hd/1080.mp4"], &["hd-1080", "hd-720"]),
+        ] {
+            assert_eq!(Vec::from_iter(name_tracks(files).into_keys()), expected);
         }
     }
 

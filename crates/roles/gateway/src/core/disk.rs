@@ -39,13 +39,12 @@ pub struct DiskRequest {
 
 #[derive(Clone, Debug)]
 pub enum DiskOperation {
-    /// Reads the file's payload, and checks its hash.
     Read,
     Write(Vec<Bytes>),
     Remove,
 }
 
-/// The result of a [`DiskRequest`]: the payload of a read, and otherwise no bytes.
+/// The result of a [`DiskRequest`]: the whole file for a read, and otherwise no bytes.
 #[derive(Debug)]
 pub struct DiskReply {
     pub name: String,
@@ -65,7 +64,7 @@ impl DiskRequest {
     pub fn execute(self, disk: &dyn Disk) -> DiskReply {
         let Self { name, operation } = self;
         let result = match operation {
-            DiskOperation::Read => read_payload(disk, &name),
+            DiskOperation::Read => disk.read_file(&name),
             DiskOperation::Write(chunks) => disk.write_file(&name, &chunks).map(|()| Bytes::new()),
             DiskOperation::Remove => disk.remove_file(&name).map(|()| Bytes::new()),
         };
@@ -89,13 +88,27 @@ pub(crate) fn encode_file(value: &impl Serialize, payload: Vec<Bytes>) -> Vec<By
 
 /// Returns the value of the file `name`, without reading its payload.
 pub(crate) fn read_value<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<T> {
-    Ok(decode_header(&disk.read_first_line(name)?)?.0.value)
+    decode_value(&disk.read_first_line(name)?)
+}
+
+/// Returns the value in the first line of `bytes`.
+pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    Ok(decode_header(bytes)?.0.value)
 }
 
 /// Returns the payload of the file `name`, after checking its hash.
 pub(crate) fn read_payload(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
-    let bytes = disk.read_file(name)?;
-    let (header, line_length) = decode_header::<IgnoredAny>(&bytes)?;
+    decode_payload(&disk.read_file(name)?)
+}
+
+/// Returns where the payload of the file `bytes` starts, if its header is intact.
+pub(crate) fn find_payload_offset(bytes: &[u8]) -> io::Result<usize> {
+    Ok(decode_header::<IgnoredAny>(bytes)?.1)
+}
+
+/// Returns the payload of the file `bytes`, after checking its hash.
+pub(crate) fn decode_payload(bytes: &Bytes) -> io::Result<Bytes> {
+    let (header, line_length) = decode_header::<IgnoredAny>(bytes)?;
     let payload = bytes.slice(line_length..);
     if compute_hash([&payload[..]]) != header.payload_hash {
         return Err(create_corruption_error("checksum mismatch"));

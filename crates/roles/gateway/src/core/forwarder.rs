@@ -173,6 +173,14 @@ impl Forwarder {
                 self.is_registered = id + 1 < self.next_call;
             }
         }
+        match (&call.kind, &result) {
+            (CallKind::Heartbeat { .. }, Ok(_)) => sources.rejection = None,
+            (CallKind::Heartbeat { .. }, Err(CallError::Invalid(cause))) => {
+                let source = Some(call.source.clone()).filter(|source| source != NO_SOURCE);
+                sources.rejection = Some((source, cause.clone()));
+            }
+            _ => {}
+        }
         let Some(source) = sources.sources.get_mut(&call.source) else {
             return Some(call);
         };
@@ -247,7 +255,10 @@ fn find_oldest_head_us(sources: &Sources, is_included: impl Fn(&Source) -> bool)
     let tracks = included.flat_map(|source| source.tracks.values());
     let heads = tracks.filter_map(|(track, uploader)| {
         let head = sources.spool.get_fragment(track.get_head()?);
-        (!uploader.is_refused).then_some(head.info.arrived_at_us)
+        uploader
+            .rejection
+            .is_none()
+            .then_some(head.info.arrived_at_us)
     });
     heads.min().unwrap_or(i64::MAX)
 }
@@ -258,13 +269,14 @@ fn compute_watermark(sources: &Sources, request: &AppendRequest) -> i64 {
     let mut watermark_us = request.sent_at_us;
     for (id, source) in &sources.sources {
         for (name, (track, _)) in
-            (source.tracks.iter()).filter(|(_, (_, upload))| !upload.is_refused)
+            (source.tracks.iter()).filter(|(_, (_, upload))| upload.rejection.is_none())
         {
             let mut appends = request.tracks.iter().filter(|_| *id == request.source);
             let append = appends.find(|append| append.track == *name);
-            let sent_until_us = append.and_then(|append| Some(append.parts.last()?.end_us));
+            let sent_until_us =
+                append.and_then(|append| Some(append.parts.last()?.last_sample.time_us));
             let mut infos = (track.list_arrivals()).map(|id| &sources.spool.get_fragment(id).info);
-            if let Some(info) = infos.find(|info| Some(info.end_us) > sent_until_us) {
+            if let Some(info) = infos.find(|info| Some(info.last_sample_us) > sent_until_us) {
                 watermark_us = watermark_us.min(info.arrived_at_us);
             }
         }

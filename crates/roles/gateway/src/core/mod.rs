@@ -19,6 +19,7 @@ mod runs;
 pub(crate) mod signals;
 mod sources;
 mod spool;
+mod spool_file;
 mod state_file;
 mod stream;
 mod track;

@@ -308,6 +308,9 @@ impl Request {
                     shift_us,
                 } => self.bind(run, track, init, (began_at_us, shift_us), target),
                 Assignment::Wait => return None,
+                Assignment::Unreadable(error) => {
+                    return Some(self.handle_read_error(error, target));
+                }
                 Assignment::Refuse(failure) => {
                     return Some(Err(target.runs.explain_failure(&self.file, failure)));
                 }
@@ -317,7 +320,7 @@ impl Request {
         let binding = self.binding.as_mut()?;
         let fragments = match binding.read_fragments(bytes, target.sources) {
             Ok(fragments) => fragments,
-            Err(error) => return Some(self.handle_refusal(error.into(), target)),
+            Err(error) => return Some(self.handle_read_error(error, target)),
         };
         let jumps_back = (fragments.first().zip(binding.latest_us)).is_some_and(
             |(first, (last_sample_us, _))| first.start_us + binding.shift_us <= last_sample_us,
@@ -420,10 +423,10 @@ impl Request {
                 (binding.latest_us).is_some_and(|(_, end_us)| end_us == info.start_us);
             let previous_sample = binding.latest_sample.replace(info.get_last_sample());
             info.previous_sample = previous_sample.filter(|_| is_adjacent);
+            let (name, segment_number) = paths::split_segment_number(&self.file);
             let order = Order {
                 start_us: info.start_us,
-                segment_number: (paths::split_segment_number(&self.file).1)
-                    .filter(|_| !self.has_section),
+                segment_number: segment_number.filter(|_| !self.has_section || name == info.track),
                 sequence_number: info.sequence_number,
                 is_behind_request: (binding.latest_us)
                     .is_some_and(|(last_us, _)| info.start_us <= last_us),
@@ -452,12 +455,21 @@ impl Request {
         binding.check_publication(self.run.is_some(), target.sources)
     }
 
-    /// Ends a request that cannot succeed. Otherwise it reports the failure now and reads on: later
-    /// fragments may be usable, and closing the request could end the encoder.
+    /// An unreadable fragment costs only itself, unless it shows that none will be readable.
+    fn handle_read_error(&mut self, error: CmafError, target: &mut Target) -> Result<(), Failure> {
+        if error.is_systematic() && !self.has_fragment {
+            return Err(error.into());
+        }
+        self.record_failure(error.into(), target);
+        Ok(())
+    }
+
+    /// Ends a request that cannot succeed. Otherwise it reads on: later fragments may be usable, and
+    /// closing the request could end the encoder.
     fn handle_refusal(&mut self, failure: Failure, target: &mut Target) -> Result<(), Failure> {
         let age_us = target.context.running_us - self.opened_at_running_us;
         let is_fatal = match failure.reason {
-            FailureReason::InvalidInput | FailureReason::TooLarge => !self.has_fragment,
+            FailureReason::InvalidInput => !self.has_fragment,
             FailureReason::Incompatible
             | FailureReason::StreamEnded
             | FailureReason::StreamDeleted => self.has_section && age_us < EARLY_REFUSAL_US,
@@ -466,9 +478,14 @@ impl Request {
         if is_fatal {
             return Err(failure);
         }
+        self.record_failure(failure, target);
+        Ok(())
+    }
+
+    /// Reports `failure` now, and makes it the reply unless an earlier one is.
+    fn record_failure(&mut self, failure: Failure, target: &mut Target) {
         target.reports.push(failure.clone());
         self.failure.get_or_insert(failure);
-        Ok(())
     }
 
     /// Runs once, after the last item.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, io};
 
+use livetier_cmaf::MAX_FRAGMENT_BYTES;
 use livetier_sequencer::sources::{SourceState, format_derived_prefix};
 
 use super::{
@@ -31,6 +32,8 @@ pub(crate) struct Sources {
     pub warnings: Vec<Failure>,
     /// The source and the track of each fragment that has proved to be another encoder's.
     pub conflicts: Vec<(String, String)>,
+    /// Why the origins have rejected the latest heartbeat, and the source that it named.
+    pub rejection: Option<(Option<String>, String)>,
 }
 
 #[derive(Default)]
@@ -147,10 +150,16 @@ impl Sources {
 
     /// Returns why the origins do not publish the track, by their latest reply.
     pub fn check_track(&self, source: &str, track: &str) -> Result<(), Failure> {
+        let rejection = (self.rejection.as_ref())
+            .filter(|(named, _)| named.as_ref().is_none_or(|named| named == source));
         let Some(source) = self.sources.get(source) else {
             return Ok(());
         };
-        match (source.state, source.refusals.get(track)) {
+        let uploader = source.tracks.get(track).map(|(_, uploader)| uploader);
+        let refusal = (source.refusals.get(track))
+            .or(rejection.map(|(_, cause)| cause))
+            .or(uploader.and_then(|uploader| uploader.rejection.as_ref()));
+        match (source.state, refusal) {
             (SourceState::Deleted, _) => Err(describe_deletion()),
             (SourceState::Ended, _) => Err(FailureReason::StreamEnded.with_message(
                 "the stream has ended, so the media is only recorded; delete the stream and restart the encoder, or use another name",
@@ -251,7 +260,13 @@ impl Sources {
     }
 
     fn check_capacity(&self, info: &FragmentInfo) -> Result<(), Failure> {
-        let max_tracks = livetier_timeline::MAX_TRACKS;
+        let (max_tracks, max_bytes) = (livetier_timeline::MAX_TRACKS, MAX_FRAGMENT_BYTES);
+        if info.length > max_bytes {
+            return Err(FailureReason::TooLarge.with_message(format!(
+                "a rewritten fragment has {} bytes, but the limit is {max_bytes}",
+                info.length
+            )));
+        }
         match self.sources.get(&info.source) {
             None if self.sources.len() >= MAX_SOURCES => Err(FailureReason::Overloaded
                 .with_message(format!("the spool has media of {MAX_SOURCES} runs"))),

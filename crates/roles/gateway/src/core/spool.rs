@@ -4,27 +4,28 @@
 //! [`WRITE_DELAY_US`]. So in normal running the disk adds no latency, and its failure stops nothing.
 //! One file holds all fragments that were waiting for a write, and is removed with the last of them.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, fmt, io, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
 use livetier_sequencer::sources::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{self, Disk, DiskOperation, DiskReply, DiskRequest};
+pub(crate) use super::spool_file::FileBuilder;
+use super::{
+    disk::{self, Disk, DiskOperation, DiskReply, DiskRequest},
+    spool_file::{EXTENSION, FileEntry, FileIndex, MAX_FILE_FRAGMENTS},
+};
 use crate::failure::{Failure, FailureReason};
 
 pub(crate) const WRITE_DELAY_US: i64 = 100_000;
-const EXTENSION: &str = "media";
 const RETRY_INTERVAL_US: i64 = 200_000;
 /// A file that stays absent for this long is lost.
 const MISSING_FILE_TIMEOUT_US: i64 = 30_000_000;
-const MAX_FILE_BYTES: usize = 4 << 20;
-const MAX_FILE_FRAGMENTS: usize = 1024;
 /// Written fragments stay in memory while the spool is smaller than this.
 const MAX_CACHED_BYTES: usize = 4 << 20;
 /// Added to each fragment's length, so that the byte limits also bound the number of fragments.
-const FRAGMENT_OVERHEAD_BYTES: usize = 2 << 10;
+pub(crate) const FRAGMENT_OVERHEAD_BYTES: usize = 2 << 10;
 
 /// Increases in the order of arrival.
 pub(crate) type FragmentId = u64;
@@ -98,22 +99,6 @@ pub(crate) struct FragmentInfo {
     pub part_end_us: Option<i64>,
 }
 
-/// The value of a file.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-pub(crate) struct FileIndex {
-    entries: Vec<FileEntry>,
-}
-
-/// A fragment, with the positions of its bytes and of its section's in the file's payload.
-#[derive(Serialize, Deserialize)]
-struct FileEntry {
-    id: FragmentId,
-    info: FragmentInfo,
-    bytes: Range<usize>,
-    section: Range<usize>,
-}
-
 struct SpoolFile {
     index: FileIndex,
     /// The number of entries that are still in the spool.
@@ -144,7 +129,7 @@ impl Spool {
     /// Loads the index of each file. Also returns the number of corrupt files.
     pub fn load(disk: &dyn Disk) -> io::Result<(Self, usize)> {
         let mut spool = Self::default();
-        let files = disk::load_files(disk, EXTENSION, |name| disk::read_value(disk, name))?;
+        let files = disk::load_files(disk, EXTENSION, |name| FileIndex::read(disk, name))?;
         for (name, index) in files.values {
             let mut file = SpoolFile::new(index, FileState::Idle);
             for FileEntry { id, info, .. } in &file.index.entries {
@@ -283,8 +268,8 @@ impl Spool {
         };
         let result = match std::mem::replace(&mut file.state, FileState::Idle) {
             FileState::Writing => self.finish_write(&name, result.map(drop), running_us),
-            _ => (result.and_then(|payload| self.attach_media(&name, &payload)))
-                .map_err(|error| self.record_read_error(&name, &error, running_us)),
+            _ => (result.map_err(|error| self.record_read_error(&name, &error, running_us)))
+                .and_then(|bytes| self.attach_media(&name, &bytes)),
         };
         self.remove_unused_file(&name);
         result
@@ -319,26 +304,18 @@ impl Spool {
         Ok(())
     }
 
-    fn attach_media(&mut self, name: &str, payload: &Bytes) -> io::Result<()> {
-        let slice_payload = |range: &Range<usize>| {
-            let bytes = payload.get(range.clone());
-            let bytes = bytes.ok_or(io::ErrorKind::UnexpectedEof)?;
-            io::Result::Ok(payload.slice_ref(bytes))
-        };
-        let mut inits = BTreeMap::new();
-        for entry in &self.files[name].index.entries {
-            let Some(spooled) = self.fragments.get_mut(&entry.id) else {
-                continue;
-            };
-            let section = slice_payload(&entry.section)?;
-            let init = (inits.entry(entry.section.start))
-                .or_insert_with(|| InitSection::parse(&section).map(Arc::new));
-            let init = init.clone().map_err(disk::create_corruption_error)?;
-            let fragment = Fragment::parse(slice_payload(&entry.bytes)?, &init);
-            let fragment = Arc::new(fragment.map_err(disk::create_corruption_error)?);
-            spooled.media = Some(Media { init, fragment });
+    fn attach_media(&mut self, name: &str, bytes: &Bytes) -> Result<(), DiskFailure> {
+        let (mut fragments, mut lost_ids) =
+            (self.files[name].index.decode_fragments(bytes), Vec::new());
+        for id in self.list_file_fragments(name) {
+            let spooled = self.fragments.get_mut(&id).expect("the file lists it");
+            spooled.media = spooled.media.take().or(fragments.remove(&id));
+            lost_ids.extend(spooled.media.is_none().then_some(id));
         }
-        Ok(())
+        match lost_ids.is_empty() {
+            true => Ok(()),
+            false => Err(describe_loss(name, "checksum mismatch", lost_ids)),
+        }
     }
 
     fn record_read_error(&mut self, name: &str, error: &io::Error, running_us: i64) -> DiskFailure {
@@ -349,15 +326,11 @@ impl Spool {
             .filter(|_| error.kind() == io::ErrorKind::NotFound);
         let is_missing = (file.missing_since_us)
             .is_some_and(|since_us| running_us - since_us >= MISSING_FILE_TIMEOUT_US);
-        let describe = |message| FailureReason::Storage.with_message(message);
         if is_missing || disk::is_corruption(error) {
-            let count = ids.len();
-            let message = format!("{count} spooled fragments are lost with {name}: {error}");
-            return DiskFailure::Loss(describe(message), ids);
+            return describe_loss(name, error, ids);
         }
-        DiskFailure::Read(describe(format!(
-            "cannot read the spool file {name}: {error}"
-        )))
+        let message = format!("cannot read the spool file {name}: {error}");
+        DiskFailure::Read(FailureReason::Storage.with_message(message))
     }
 
     fn list_file_fragments(&self, name: &str) -> Vec<FragmentId> {
@@ -433,13 +406,6 @@ impl FragmentInfo {
     }
 }
 
-impl FileIndex {
-    fn count_bytes(&self) -> usize {
-        let payload_bytes = self.entries.last().map_or(0, |entry| entry.bytes.end);
-        payload_bytes + self.entries.len() * FRAGMENT_OVERHEAD_BYTES
-    }
-}
-
 impl SpoolFile {
     fn new(index: FileIndex, state: FileState) -> Self {
         Self {
@@ -452,50 +418,10 @@ impl SpoolFile {
     }
 }
 
-/// Collects the fragments of one file.
-#[derive(Default)]
-pub(crate) struct FileBuilder {
-    index: FileIndex,
-    payload: Vec<Bytes>,
-    length: usize,
-    sections: BTreeMap<Bytes, Range<usize>>,
-}
-
-impl FileBuilder {
-    /// Returns `false`, without effect, if the file is full.
-    pub fn add_fragment(&mut self, id: FragmentId, info: FragmentInfo, media: &Media) -> bool {
-        if self.length >= MAX_FILE_BYTES || self.index.entries.len() >= MAX_FILE_FRAGMENTS {
-            return false;
-        }
-        let section = match self.sections.get(&media.init.bytes) {
-            Some(range) => range.clone(),
-            None => self.append_bytes(&media.init.bytes),
-        };
-        (self.sections).insert(media.init.bytes.clone(), section.clone());
-        let bytes = self.append_bytes(&media.fragment.bytes);
-        self.index.entries.push(FileEntry {
-            id,
-            info,
-            bytes,
-            section,
-        });
-        true
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.index.entries.is_empty()
-    }
-
-    /// Returns the file's name, chunks and index.
-    pub fn finish_file(self) -> (String, Vec<Bytes>, FileIndex) {
-        let first_id = self.index.entries.first().map_or(0, |entry| entry.id);
-        let chunks = disk::encode_file(&self.index, self.payload);
-        (format!("{first_id:020}.{EXTENSION}"), chunks, self.index)
-    }
-
-    fn append_bytes(&mut self, bytes: &Bytes) -> Range<usize> {
-        self.payload.push(bytes.clone());
-        self.length += bytes.len();
-        self.length - bytes.len()..self.length
-    }
+fn describe_loss(name: &str, cause: impl fmt::Display, ids: Vec<FragmentId>) -> DiskFailure {
+    let message = format!(
+        "{} spooled fragments are lost with {name}: {cause}",
+        ids.len()
+    );
+    DiskFailure::Loss(FailureReason::Storage.with_message(message), ids)
 }

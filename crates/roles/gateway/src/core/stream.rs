@@ -167,7 +167,7 @@ impl Stream {
             self.shift_times(shift, time);
         }
         let selected_count = self.count_selected_sources();
-        let status = result.as_ref().map_err(|error| *error);
+        let status = result.as_ref().map_err(CallError::clone);
         let call = (self.forwarder).handle_reply(id, status, &mut self.sources, time.running_us);
         self.counts.selections += self.count_selected_sources().saturating_sub(selected_count);
         if let Some((call, status)) = call.zip(result.ok())

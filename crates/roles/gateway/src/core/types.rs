@@ -63,12 +63,12 @@ pub enum Action {
 }
 
 /// Why a call to the origins has no result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CallError {
     /// The request may have taken effect, and may succeed later.
     Unavailable,
-    /// The origins refuse this request, whenever it is sent.
-    Invalid,
+    /// The origins refuse this request, because it is malformed or exceeds one of their limits.
+    Invalid(String),
 }
 
 /// The resources that a stream holds.

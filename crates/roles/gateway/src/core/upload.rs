@@ -44,8 +44,8 @@ pub(crate) struct Uploader {
     call_from_us: Option<i64>,
     /// In running time.
     retry_at_us: i64,
-    /// The origins have refused the latest request as invalid.
-    pub is_refused: bool,
+    /// Why the origins have rejected the latest append.
+    pub rejection: Option<String>,
     /// The start and the `previous_end_us` of the latest append.
     attempt: Option<(i64, Option<i64>)>,
     /// How often the same append was sent and rejected before.
@@ -122,18 +122,18 @@ impl Uploader {
 
     pub fn handle_reply(&mut self, result: Result<TrackStatus, CallError>, running_us: i64) {
         let from_us = self.call_from_us.take();
-        self.is_refused = result == Err(CallError::Invalid);
-        match result {
-            Ok(status) => self.status = Some(status).zip(from_us),
-            Err(_) => {
-                self.rejection_count = 0;
-                self.retry_at_us = running_us
-                    + match self.is_refused {
-                        true => INVALID_RETRY_INTERVAL_US,
-                        false => RETRY_INTERVAL_US,
-                    };
+        let interval_us = match result {
+            Ok(status) => {
+                (self.status, self.rejection) = (Some(status).zip(from_us), None);
+                return;
             }
-        }
+            Err(CallError::Unavailable) => RETRY_INTERVAL_US,
+            Err(CallError::Invalid(cause)) => {
+                self.rejection = Some(cause);
+                INVALID_RETRY_INTERVAL_US
+            }
+        };
+        (self.rejection_count, self.retry_at_us) = (0, running_us + interval_us);
     }
 
     /// Removes the fragments whose samples the recording holds. Returns their number, or why the
@@ -214,8 +214,8 @@ impl Uploader {
         if is_in_range {
             self.retry_at_us = running_us + RETRY_INTERVAL_US;
         } else if let Some(status) = self.get_status(head) {
-            let media = head.media.as_ref()?;
-            if !is_stored(status, media, media.find_sample(from_us)) {
+            head.media.as_ref()?;
+            if !is_stored(status, from_us) {
                 self.add_parts(&mut upload, track, spool, context)?;
             }
         }
@@ -280,6 +280,10 @@ impl Uploader {
             if !append.parts.is_empty() && byte_count > MAX_APPEND_BYTES {
                 break;
             }
+            // The duration of a last sample can be an estimate, but the ends of stored parts must rise.
+            let min_end_us = (append.parts.last().map(|part| part.end_us)).or(previous_end_us);
+            description.end_us =
+                (description.end_us.min(until_us)).max(min_end_us.map_or(0, |end_us| end_us + 1));
             description.follows_hole = follows_hole && append.parts.is_empty();
             if is_first_use {
                 append.sections.push(part.init.bytes.clone());
@@ -376,11 +380,11 @@ fn skip_stored_samples(status: &TrackStatus, head: &mut SpooledFragment) -> Resu
         return Err(Mismatch::OtherSamples);
     }
     // Later samples need another request for their fingerprints.
-    let checked_until_us =
-        (status.fingerprints.get(MAX_APPEND_PARTS - 1)).map_or(i64::MAX, |stored| stored.time_us);
+    let checked_until_us = get_fingerprint_limit_us(status);
     let mut indices = media.find_sample(head.pending_from_us)..media.fragment.samples.len();
     let pending_index = indices.find(|&index| {
-        media.get_time_us(index) > checked_until_us || !is_stored(status, media, index)
+        let time_us = media.get_time_us(index);
+        time_us > checked_until_us || !is_stored(status, time_us)
     });
     head.pending_from_us = pending_index.map_or(head.info.end_us, |index| media.get_time_us(index));
     Ok(pending_index.is_none())
@@ -472,10 +476,22 @@ fn has_sample(media: &Media, stored: &Fingerprint) -> bool {
         .any(|sample| Fingerprint::compute(stored.time_us, &sample.data) == *stored)
 }
 
-/// A sample that only starts inside a range follows it with an overlap.
-fn is_stored(status: &TrackStatus, media: &Media, index: usize) -> bool {
-    let (start_us, end_us) = (media.get_time_us(index), media.get_time_us(index + 1));
-    (status.ranges.iter()).any(|range| range.start <= start_us && end_us <= range.end)
+/// Returns the decode time up to which `status` has the fingerprint of each part.
+fn get_fingerprint_limit_us(status: &TrackStatus) -> i64 {
+    (status.fingerprints.get(MAX_APPEND_PARTS - 1)).map_or(i64::MAX, |stored| stored.time_us)
+}
+
+/// Whether the recording has a sample for the decode time `time_us`. One that starts after the last
+/// sample of a range follows that range, however long its last sample is declared to be.
+fn is_stored(status: &TrackStatus, time_us: i64) -> bool {
+    let mut ranges = status.ranges.iter();
+    ranges
+        .rfind(|range| range.start <= time_us)
+        .is_some_and(|range| {
+            let mut samples = status.previous_sample.iter().chain(&status.fingerprints);
+            samples.any(|stored| (time_us..=range.end).contains(&stored.time_us))
+                || (time_us > get_fingerprint_limit_us(status) && time_us < range.end)
+        })
 }
 
 /// Whether no sample is missing between the decode time `end_us` and the pending ones of `fragment`.

@@ -92,6 +92,8 @@ pub(crate) enum Assignment {
         shift_us: i64,
     },
     Wait,
+    /// No section of the track can read the fragment.
+    Unreadable(CmafError),
     Refuse(Failure),
 }
 
@@ -155,7 +157,9 @@ impl FixedUrlRuns {
             None => paths::name_track(&location, |name| self.files.get(name).cloned())?,
         };
         request.track = Some(track.clone());
-        self.files.insert(track.clone(), location);
+        if !self.files.contains_key(&track) || track.starts_with(&paths::derive_init_track(file)) {
+            self.files.insert(track.clone(), location);
+        }
         // Shaka Packager uploads its section again, with the duration, when it exits.
         let is_final = |section: &Sender| {
             self.state.list_senders(&track).any(|(_, other)| {
@@ -210,7 +214,7 @@ impl FixedUrlRuns {
                 );
                 self.describe_outcome(outcome, &mut request, file)
             }
-            Err(error) => Assignment::Refuse(error.into()),
+            Err(error) => Assignment::Unreadable(error),
         };
         request.is_waiting = matches!(assignment, Assignment::Wait);
         if !request.is_waiting {

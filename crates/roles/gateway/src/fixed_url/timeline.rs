@@ -38,6 +38,9 @@ pub(super) struct Timeline {
 pub(super) struct Position {
     pub start_us: i64,
     pub end_us: i64,
+    /// The duration of the last sample, which the encoder may have overestimated.
+    #[serde(default)]
+    pub last_duration_us: i64,
     pub hash: u64,
     /// The number in the `mfhd` box.
     pub sequence_number: i64,
@@ -77,6 +80,10 @@ impl Position {
         Self {
             start_us: fragment.start_us,
             end_us: fragment.end_us,
+            last_duration_us: fragment.samples.last().map_or(0, |sample| {
+                let share = f64::from(sample.duration) / fragment.duration_ticks as f64;
+                (share * fragment.duration_us() as f64) as i64
+            }),
             hash: hasher.digest(),
             sequence_number: fragment.sequence_number.into(),
             segment_number,
@@ -89,6 +96,13 @@ impl Position {
 
     pub fn has_epoch_time(&self) -> bool {
         self.end_us >= MIN_EPOCH_TIME_US
+    }
+
+    /// Whether the fragment has the number after `previous`, and starts within its last sample.
+    fn overlaps_predecessor(&self, previous: &Self) -> bool {
+        self.sequence_number == previous.sequence_number + 1
+            && (0..previous.last_duration_us - ROUNDING_US)
+                .contains(&(previous.end_us - self.start_us))
     }
 
     /// Whether both have other samples for one time, so that two encoders have sent them.
@@ -128,7 +142,7 @@ impl Timeline {
         };
         if self.is_empty() || distance_us > ROUNDING_US {
             Relation::Skips
-        } else if distance_us >= -ROUNDING_US {
+        } else if distance_us >= -ROUNDING_US || position.overlaps_predecessor(&self.last) {
             Relation::Continues
         } else if self.has_fragment(position) {
             Relation::Repeats
@@ -180,7 +194,7 @@ impl Timeline {
         if self.is_empty() || position.start_us < self.first.start_us {
             self.first = position;
         }
-        if position.end_us > self.last.end_us {
+        if position.end_us > self.last.end_us || position.overlaps_predecessor(&self.last) {
             self.last = position;
         }
         if starts_request {

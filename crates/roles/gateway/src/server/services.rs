@@ -124,7 +124,10 @@ impl Services {
                 }
                 IngestError::Rejected {
                     status: 400 | 413, ..
-                } => (FailureReason::Incompatible, CallError::Invalid),
+                } => (
+                    FailureReason::Incompatible,
+                    CallError::Invalid(error.to_string()),
+                ),
                 _ => (FailureReason::OriginUnavailable, CallError::Unavailable),
             };
             // An idle stream has no media that the failure could delay.

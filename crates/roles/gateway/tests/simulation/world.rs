@@ -490,7 +490,7 @@ impl World<'_> {
         self.run_planner();
         result.map_err(|rejection| {
             (self.history.errors).push(format!("the origins rejected an append: {rejection}"));
-            CallError::Invalid
+            CallError::Invalid(rejection.to_string())
         })
     }
 

@@ -286,6 +286,7 @@ pub fn deliver_uploads(
                                 &context,
                             ) {
                                 Assignment::Wait => return true,
+                                Assignment::Unreadable(_) => Err(FailureReason::InvalidInput),
                                 Assignment::Refuse(failure) => Err(failure.reason),
                                 Assignment::Run {
                                     run,

@@ -3,6 +3,7 @@
 mod conflicts;
 mod deletions;
 mod holes;
+mod media_path;
 mod parts;
 mod restarts;
 mod spool;
@@ -42,9 +43,12 @@ struct Fixture {
     stream: Stream,
     disk: TestDisk,
     origins: Origins,
+    history: History,
     is_reachable: bool,
     /// Replaces the limits in each reply.
     limits: Option<StreamLimits>,
+    /// The replies keep the limits of the origins instead.
+    has_real_limits: bool,
     time: Time,
     replies: BTreeMap<RequestId, Result<(), Failure>>,
     reports: Vec<Failure>,
@@ -59,8 +63,10 @@ impl Fixture {
             stream: load_stream(&disk, time),
             disk,
             origins: Origins::new(false),
+            history: History::default(),
             is_reachable: true,
             limits: Some(LIMITS),
+            has_real_limits: false,
             time,
             replies: BTreeMap::new(),
             reports: Vec::new(),
@@ -139,13 +145,22 @@ impl Fixture {
                     (self.stream).handle_origin_reply(id, Err(CallError::Unavailable), self.time);
                 }
                 Action::CallOrigin(id, request, bodies) => {
-                    let (now_us, history) = (self.time.monotonic_us, &mut History::default());
+                    let (now_us, history) = (self.time.monotonic_us, &mut self.history);
                     let result = self
                         .origins
                         .commit_append(&request, &bodies, now_us, history);
-                    let mut status = result.unwrap();
-                    status.limits = self.limits;
-                    status.boundary_us = self.limits.map(|_| 0);
+                    let mut status = match result {
+                        Ok(status) => status,
+                        Err(rejection) => {
+                            let error = CallError::Invalid(rejection.to_string());
+                            self.stream.handle_origin_reply(id, Err(error), self.time);
+                            continue;
+                        }
+                    };
+                    if !self.has_real_limits {
+                        status.limits = self.limits;
+                        status.boundary_us = self.limits.map(|_| 0);
+                    }
                     self.calls.push(*request);
                     self.stream.handle_origin_reply(id, Ok(status), self.time);
                 }

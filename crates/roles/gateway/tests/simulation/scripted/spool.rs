@@ -43,7 +43,8 @@ fn failed_read_is_repeated_and_a_corrupt_file_costs_only_its_own_fragments() {
     }
     let name = fixture.list_media_files().remove(1);
     let mut bytes = fixture.disk.read_file(&name).unwrap().to_vec();
-    *bytes.last_mut().unwrap() ^= 1;
+    let offset = 10 + bytes.windows(4).position(|kind| kind == b"mdat").unwrap();
+    bytes[offset] ^= 1;
     fixture.disk.write_file(&name, &[bytes.into()]).unwrap();
     fixture.restart_gateway();
     (fixture.is_reachable, fixture.disk.is_failing) = (true, true);
