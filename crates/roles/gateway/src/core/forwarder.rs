@@ -105,6 +105,7 @@ impl Forwarder {
                 track: append.track.clone(),
             };
             let mut request = create_request(stream, &id, sources.sources.get(&id), context);
+            request.run = runs.named.find_run_name(&id).map(String::from);
             request.tracks.push(append);
             request.complete_at_us = compute_watermark(sources, &request);
             self.start_call(request, kind, bodies)

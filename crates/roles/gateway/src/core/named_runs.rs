@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use livetier_cmaf::InitSection;
-use livetier_sequencer::sources::SourceStatus;
+use livetier_sequencer::sources::{SourceStatus, format_derived_prefix};
 use livetier_timeline::MAX_TRACKS;
 use serde::{Deserialize, Serialize};
 
@@ -171,6 +171,19 @@ impl NamedRuns {
                 .or(self.runs.get(source))?
                 .declarations,
         )
+    }
+
+    /// Returns the name of the run of which `source` is a generation.
+    pub fn find_run_name(&self, source: &str) -> Option<&str> {
+        let mut runs = self.runs.iter();
+        let (name, _) = self.runs.get_key_value(source).or_else(|| {
+            runs.find(|(name, run)| {
+                let mut generations = (1..=run.generations.get_newest()).rev();
+                source.starts_with(&format_derived_prefix(name))
+                    && generations.any(|generation| format_source(name, generation) == source)
+            })
+        })?;
+        Some(name)
     }
 
     /// Returns the source of the latest fragment of `track` in the run `name`.

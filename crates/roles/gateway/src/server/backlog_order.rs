@@ -16,7 +16,7 @@ const ARRIVAL_MARGIN_US: i64 = 500_000;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// For each stream whose outbox is being uploaded, the wall time at which its oldest upload arrived.
+/// For each stream whose outbox is being uploaded, the monotonic time at which its oldest upload arrived.
 #[derive(Default)]
 pub(crate) struct BacklogOrder(Mutex<HashMap<String, i64>>);
 
@@ -39,7 +39,7 @@ impl BacklogOrder {
         ) else {
             return true;
         };
-        let limit_us = clock.get_time().wall_us - newest_age_us + ARRIVAL_MARGIN_US;
+        let limit_us = clock.get_time().monotonic_us - newest_age_us + ARRIVAL_MARGIN_US;
         let wait = async {
             while (self.0.lock().get(&request.stream)).is_some_and(|&time_us| time_us <= limit_us) {
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -135,39 +135,45 @@ impl Services {
         })
     }
 
-    /// Sends `upload`, which arrived at the wall time `received_at_us`.
+    /// Sends `upload`, which arrived at the monotonic time `received_at_us`.
     pub async fn put_upload(
         &self,
+        stream: &str,
         upload: &mut Upload,
         received_at_us: i64,
     ) -> Result<(), IngestError> {
+        let arrived_at_us = self.convert_to_cluster_time(stream, received_at_us).await?;
+        let age_us = self.clock.get_time().monotonic_us - received_at_us;
         match upload {
             Upload::Text(upload) => {
-                let conversion = self.convert_to_cluster_time(&upload.stream, received_at_us);
-                upload.arrived_at_us = Some(conversion.await?);
+                (upload.arrived_at_us, upload.age_us) = (arrived_at_us, age_us);
                 self.client.put_text(upload).await
             }
             Upload::Events(upload) => {
-                let conversion = self.convert_to_cluster_time(&upload.stream, received_at_us);
-                upload.arrived_at_us = Some(conversion.await?);
+                (upload.arrived_at_us, upload.age_us) = (arrived_at_us, age_us);
                 self.client.put_events(upload).await
             }
         }
     }
 
-    /// Asks the origins for their clock, unless a recent reply has stated it.
+    /// Asks the origins for their clock, unless a recent reply has stated it. Those of protocol
+    /// version 3 do not tell it, and read only an upload's age.
     async fn convert_to_cluster_time(
         &self,
         stream: &str,
-        wall_us: i64,
-    ) -> Result<i64, IngestError> {
+        monotonic_us: i64,
+    ) -> Result<Option<i64>, IngestError> {
         loop {
-            let time = self.clock.get_time();
-            if let Some(now_us) = self.cluster_time.lock().get_time_us(time.monotonic_us) {
-                return Ok((now_us - (time.wall_us - wall_us).max(0)).max(0));
+            let called_at_us = self.clock.get_time().monotonic_us;
+            if let Some(now_us) = self.cluster_time.lock().get_time_us(called_at_us) {
+                return Ok(Some(now_us - (called_at_us - monotonic_us)));
             }
-            let time_us = self.client.get_cluster_time_us(stream).await?;
-            self.record_cluster_time(time.monotonic_us, time_us);
+            match self.client.get_cluster_time_us(stream).await {
+                Err(IngestError::Rejected {
+                    status: 404 | 405, ..
+                }) => return Ok(None),
+                result => self.record_cluster_time(called_at_us, result?),
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use super::{
     error::IngestError,
     request::{IngestRequest, IngestResult},
     streams::build_creation_response,
+    text::compute_age_us,
 };
 
 /// Holds the most and the largest messages of an [`EventUpload`], with their JSON syntax.
@@ -68,9 +69,10 @@ pub(super) async fn post_source_events(mut request: IngestRequest) -> IngestResu
     request.reject_query()?;
     let body = request.read_body(MAX_UPLOAD_BYTES).await?;
     let upload = serde_json::from_slice(&body).map_err(IngestError::from_invalid_input)?;
-    let (upload, origin) = (EventUpload { stream, ..upload }, &request.origin);
+    let (mut upload, origin) = (EventUpload { stream, ..upload }, &request.origin);
     upload.validate()?;
     let received_at_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
+    upload.age_us = compute_age_us(upload.arrived_at_us.take(), upload.age_us, received_at_us);
     let command = SourceCommand::AddEvents {
         upload,
         received_at_us,

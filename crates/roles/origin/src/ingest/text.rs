@@ -71,6 +71,7 @@ pub(super) async fn post_cues(mut request: IngestRequest) -> IngestResult {
         clock: CueClock::for_timestamps(input.has_mpeg2_times),
         cues: input.cues,
         extent: end_us.map_or(TextExtent::Unknown, TextExtent::Until),
+        age_us: 0,
         arrived_at_us: None,
     };
     if let Some(date) = query.date {
@@ -92,13 +93,19 @@ pub(super) async fn post_source_text(mut request: IngestRequest) -> IngestResult
     commit_upload(request, TextUpload { stream, ..upload }).await
 }
 
-async fn commit_upload(request: IngestRequest, upload: TextUpload) -> IngestResult {
+async fn commit_upload(request: IngestRequest, mut upload: TextUpload) -> IngestResult {
     upload.validate()?;
     let origin = &request.origin;
     let received_at_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
+    upload.age_us = compute_age_us(upload.arrived_at_us.take(), upload.age_us, received_at_us);
     let command = Command::PutText {
         upload: Box::new(upload),
         received_at_us,
     };
     (request.commit_command(command).await).map(build_creation_response)
+}
+
+/// Returns the age of a gateway's upload at `received_at_us`. Older gateways state only `age_us`.
+pub(super) fn compute_age_us(arrived_at_us: Option<i64>, age_us: i64, received_at_us: i64) -> i64 {
+    arrived_at_us.map_or(age_us, |time_us| (received_at_us - time_us.max(0)).max(0))
 }

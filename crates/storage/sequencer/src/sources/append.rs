@@ -54,6 +54,9 @@ impl Sequencer {
             if Some(source.started_at_us) <= deleted_at_us {
                 source.appended_at_ms = self.clock_ms;
             }
+            if source.run.is_none() && self.rule_version >= crate::RuleVersion::V4 {
+                source.run.clone_from(&request.run);
+            }
             source.continues_stream |= request.continues_stream;
             if !source.gateways.contains(&request.gateway) {
                 source.gateways.insert(request.gateway.clone());
@@ -185,6 +188,7 @@ impl AppendRequest {
     pub fn validate(&self) -> Result<(), Rejection> {
         validate_name("stream name", &self.stream)?;
         validate_name("run name", &self.source)?;
+        (self.run.iter()).try_for_each(|run| validate_name("run name", run))?;
         validate_size("the length of gateway", self.gateway.len() as u64, 256)?;
         validate_size("window_s", self.settings.window_s.into(), 86_400)?;
         validate_time("sent_at_us", self.sent_at_us)?;

@@ -5,14 +5,8 @@ use std::collections::VecDeque;
 use livetier_timeline::validate_name;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    AppendRequest, MAX_APPEND_EVENTS, SourceEvent, StreamSources, append::check_count,
-    format_derived_prefix,
-};
+use super::{AppendRequest, MAX_APPEND_EVENTS, SourceEvent, StreamSources, append::check_count};
 use crate::{MAX_STREAMS, Outcome, Rejection, Sequencer, events::MAX_EVENTS};
-
-/// A packager may upload a fragment of the event track this long after the media that it covers.
-const MAX_EVENT_DELAY_US: i64 = 500_000;
 
 /// The events of one fragment of an event track. It may be repeated, delayed and reordered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,8 +16,10 @@ pub struct EventUpload {
     /// Without a name, the events belong to the run that `gateway` was receiving when they arrived.
     pub run: Option<String>,
     pub events: Vec<SourceEvent>,
-    /// When the gateway received the upload, on the cluster clock. An age would be outdated by any delay
-    /// of the request.
+    /// For how long the sender has held the upload.
+    pub age_us: i64,
+    /// See [`crate::text::TextUpload::arrived_at_us`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived_at_us: Option<i64>,
 }
 
@@ -35,6 +31,9 @@ pub(super) struct UnassignedEvent {
     gateway: String,
     run: Option<String>,
     arrived_at_us: i64,
+    /// How long after the media that it covers the upload may have arrived.
+    #[serde(default)]
+    max_delay_us: i64,
     event: SourceEvent,
 }
 
@@ -56,6 +55,7 @@ impl Sequencer {
         received_at_us: i64,
     ) -> Result<Outcome, Rejection> {
         upload.validate()?;
+        let max_delay_us = 500_000 * i64::from(self.rule_version() >= crate::RuleVersion::V4);
         let streams = &mut self.sources.streams;
         let stream_count = streams.len() + usize::from(!streams.contains_key(&upload.stream));
         check_count("streams with sources", stream_count, MAX_STREAMS)?;
@@ -66,7 +66,8 @@ impl Sequencer {
         events.extend(upload.events.iter().map(|event| UnassignedEvent {
             gateway: upload.gateway.clone(),
             run: upload.run.clone(),
-            arrived_at_us: (upload.arrived_at_us.unwrap_or(i64::MAX)).min(received_at_us),
+            arrived_at_us: received_at_us.saturating_sub(upload.age_us),
+            max_delay_us,
             event: event.clone(),
         }));
         events.drain(..events.len().saturating_sub(MAX_EVENTS));
@@ -87,10 +88,7 @@ impl StreamSources {
         };
         self.unassigned_events.retain(|waiting| {
             let is_own = match &waiting.run {
-                Some(run) => {
-                    request.source == *run
-                        || request.source.starts_with(&format_derived_prefix(run))
-                }
+                Some(run) => source.belongs_to_run(&request.source, run),
                 None => {
                     request.gateway == waiting.gateway
                         && source.started_at_us <= waiting.arrived_at_us
@@ -101,7 +99,7 @@ impl StreamSources {
             let is_covered = (parts.clone())
                 .any(|part| (part.start_us..part.end_us).contains(&waiting.event.announced_us));
             let is_assigned =
-                is_own && (delay_us <= 0 || (is_covered && delay_us <= MAX_EVENT_DELAY_US));
+                is_own && (delay_us <= 0 || (is_covered && delay_us <= waiting.max_delay_us));
             if is_assigned {
                 source.insert_events(&[SourceEvent {
                     announced_us: waiting.event.announced_us.min(part.start_us),

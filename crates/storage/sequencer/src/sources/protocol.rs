@@ -22,6 +22,9 @@ pub struct AppendRequest {
     pub stream: String,
     /// The run's name, or an identifier that the gateway has generated for it.
     pub source: String,
+    /// The name of the run to which `source` belongs, if it has one and the sender remembers it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub run: Option<String>,
     /// The sender's node name.
     pub gateway: String,
     /// The sender's cluster clock.

@@ -28,6 +28,9 @@ const EXPIRY_STEP_COUNT: u64 = 256;
 pub struct Source {
     /// The earliest start that a gateway has reported.
     pub started_at_us: i64,
+    /// See [`super::AppendRequest::run`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) run: Option<String>,
     pub settings: SourceSettings,
     pub continues_stream: bool,
     /// The gateways that have appended to it.
@@ -83,6 +86,14 @@ struct ExpiryStep {
 }
 
 impl Source {
+    /// Whether this source, whose identifier is `id`, has media of the run called `name`.
+    pub(crate) fn belongs_to_run(&self, id: &str, name: &str) -> bool {
+        match &self.run {
+            Some(run) => run == name,
+            None => id == name || id.starts_with(&super::format_derived_prefix(name)),
+        }
+    }
+
     pub(super) fn is_unpublished(&self) -> bool {
         (self.tracks.values()).all(|track| track.published_until_us.is_none())
     }

@@ -9,11 +9,13 @@ use super::{
     feed::{ActiveFeed, SegmentTimes},
     schedule::{LogTime, Schedule, Slot},
 };
-use crate::editor::StreamEditor;
+use crate::{RuleVersion, editor::StreamEditor};
 
 /// Bounds the work of one command for a track that is added to a long stream, and so gets the whole
 /// window. The next command or tick continues.
 const MAX_PARTS_PER_COMMAND: usize = 2048;
+/// By [`RuleVersion::V3`], a track that is added to a running stream gets only this many earlier segments.
+const MAX_V3_EARLIER_SEGMENTS: u64 = 300;
 /// Keeps sums of a direct writer's decode times in range.
 const MAX_DECODE_TIME_US: u64 = 1 << 60;
 
@@ -22,6 +24,7 @@ const NO_DEFINITIONS: Bytes = Bytes::from_static(b"\n");
 
 /// Extends one text track.
 pub(super) struct Follower<'a, 'b> {
+    pub rule_version: RuleVersion,
     pub editor: &'b mut StreamEditor<'a>,
     pub track: TrackId,
     pub schedule: &'b mut Schedule,
@@ -41,7 +44,7 @@ impl Follower<'_, '_> {
     /// Publishes the segments before `end_msn`. Without `time`, nothing waits.
     /// Returns whether the track has reached that segment, or the end of the video.
     pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) -> bool {
-        let max_part_count = match self.is_last_command {
+        let max_part_count = match self.is_last_command && self.rule_version >= RuleVersion::V4 {
             true => usize::MAX,
             false => MAX_PARTS_PER_COMMAND,
         };
@@ -65,8 +68,7 @@ impl Follower<'_, '_> {
 
     fn find_next_step(&self, end_msn: u64) -> Option<Step> {
         let (stream, track) = (self.editor.stream(), self.editor.get_track(self.track));
-        let msn =
-            (track.next_position().map(|next| next.msn)).or_else(|| find_oldest_msn(stream))?;
+        let msn = (track.next_position().map(|next| next.msn)).or_else(|| self.find_first_msn())?;
         let open = track.get_open_segment();
         let reference = match find_reference(stream, msn).filter(|_| msn < end_msn) {
             Some(reference) => reference,
@@ -103,7 +105,7 @@ impl Follower<'_, '_> {
             segment,
             range_us: start_us..start_us + remaining_us / part_count,
             segment_duration_us: get_segment_duration_us(stream),
-            is_newest: part_count == 1 && !has_next_segment,
+            is_newest: part_count == 1 && !has_next_segment && self.rule_version >= RuleVersion::V4,
             video_end_us: find_newest_reference(stream).map_or(0, Segment::end_date_us),
         };
         let header = open.is_none().then_some(header);
@@ -112,6 +114,14 @@ impl Follower<'_, '_> {
             header,
             reference.closed && part_count == 1,
         ))
+    }
+
+    fn find_first_msn(&self) -> Option<u64> {
+        let earliest_msn = match self.rule_version >= RuleVersion::V4 {
+            true => 0,
+            false => (self.editor.get_next_common_msn()).saturating_sub(MAX_V3_EARLIER_SEGMENTS),
+        };
+        Some(find_oldest_msn(self.editor.stream())?.max(earliest_msn))
     }
 
     fn append_part(&mut self, slot: &Slot, header: Option<SegmentHeader>, is_last: bool) {

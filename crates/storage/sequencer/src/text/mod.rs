@@ -26,10 +26,10 @@ use self::{
     schedule::{LogTime, MAX_DELAY_US, Schedule},
 };
 use crate::{
-    Command, Conflict, MAX_STREAMS, Outcome, Rejection, Sequencer,
+    Command, Conflict, MAX_STREAMS, Outcome, Rejection, RuleVersion, Sequencer,
     editor::StreamEditor,
     parts::validate_size,
-    sources::{SourceCommand, format_derived_prefix},
+    sources::{Source, SourceCommand},
 };
 
 /// Limits the unpublished cues of one sender and track, and of one stream.
@@ -128,7 +128,7 @@ impl Sequencer {
         let key = (timeline, upload.track.name.clone());
         self.check_text_capacity(upload, &key)?;
         let mut arrival = Arrival {
-            at_us: (upload.arrived_at_us.unwrap_or(i64::MAX)).min(received_at_us),
+            at_us: received_at_us.saturating_sub(upload.age_us),
             clock_ms: self.clock_ms,
             segment_duration_us: 2_000_000,
             segment_start_us: None,
@@ -159,7 +159,7 @@ impl Sequencer {
             Command::Source(command) => match &**command {
                 SourceCommand::Append { request, .. } => Some(request.stream.as_str()),
                 SourceCommand::Plan(plan) => Some(plan.stream.as_str()),
-                SourceCommand::AdvanceClock { .. } => {
+                SourceCommand::AdvanceClock { .. } if self.rule_version() >= RuleVersion::V4 => {
                     for name in Vec::from_iter(self.text.0.keys().cloned()) {
                         self.publish_text(&name, true, records);
                     }
@@ -209,6 +209,7 @@ impl Sequencer {
                 |sequencer: &mut Self, schedule: &mut Schedule, owner: &Owner, end_msn, time| {
                     let timelines = sequencer.list_timelines(name, owner, &text);
                     let mut follower = Follower {
+                        rule_version: sequencer.rule_version(),
                         editor: &mut sequencer.edit_epoch(epoch, records),
                         track,
                         schedule,
@@ -261,7 +262,10 @@ impl Sequencer {
             FeedTimeline::Term(term) => *term == owner.term,
             FeedTimeline::Run(run) => {
                 let id = owner.source.as_ref()?;
-                id == run || id.starts_with(&format_derived_prefix(run))
+                match self.get_source(name, id) {
+                    Some(source) => source.belongs_to_run(id, run),
+                    None => Source::default().belongs_to_run(id, run),
+                }
             }
             FeedTimeline::Gateway(gateway) => {
                 let source = self.get_source(name, owner.source.as_ref()?)?;

@@ -22,7 +22,11 @@ pub struct TextUpload {
     pub clock: CueClock,
     pub cues: Vec<Cue>,
     pub extent: TextExtent,
-    /// When a gateway received the upload, on the cluster clock.
+    /// For how long the sender has held the upload.
+    pub age_us: i64,
+    /// When a gateway received the upload, on the cluster clock. Any delay of the request outdates
+    /// `age_us`, so the proposer derives that from this. The state machine does not read it.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub arrived_at_us: Option<i64>,
 }
 
@@ -104,9 +108,7 @@ impl TextUpload {
         };
         let times_us = (self.cues.iter()).flat_map(|cue| [cue.start_us, cue.end_us, cue.offset_us]);
         let range_us = -DATE_RANGE_US.end..DATE_RANGE_US.end;
-        match (times_us.chain([end_us, self.arrived_at_us.unwrap_or(0)]))
-            .find(|time_us| !range_us.contains(time_us))
-        {
+        match (times_us.chain([end_us, self.age_us])).find(|time_us| !range_us.contains(time_us)) {
             Some(time_us) => Err(Rejection::Invalid(format!(
                 "a cue has the time {time_us} microseconds, which is out of range"
             ))),

@@ -120,7 +120,8 @@ fn spooled_event_belongs_to_the_run_during_which_it_arrived() {
                 time_us,
                 content: EventContent::default(),
             }],
-            arrived_at_us: Some(ORIGIN_US + arrival_ms * 1000),
+            age_us: fixture.time_us - arrival_ms * 1000,
+            arrived_at_us: None,
         };
         let command = SourceCommand::AddEvents {
             upload,

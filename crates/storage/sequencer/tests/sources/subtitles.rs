@@ -1,8 +1,8 @@
 //! Text tracks beside the runs of encoders.
 
 use livetier_sequencer::{
-    Command, Outcome, PartUpload, Rejection, Sequencer,
-    sources::SourceCommand,
+    Command, Outcome, PartUpload, Rejection, RuleVersion, Sequencer,
+    sources::{AppendRequest, SourceCommand},
     text::{CueClock, TextExtent, TextSender, TextUpload},
 };
 use livetier_timeline::{
@@ -513,4 +513,31 @@ fn text_advances_once_more_when_the_encoder_pauses() {
         fixture.run_until(paused_at_us + 760_000);
         assert_eq!(get_lag_us(&fixture), 0);
     }
+}
+
+/// The numbers of a text track's parts are in the URIs that viewers of release 0.3.0 have seen.
+#[test]
+fn version_3_adds_300_earlier_segments_and_holds_no_part() {
+    let encoder = create_encoder("A", "g1", 0..640_000);
+    let mut fixture = Fixture::new(&[encoder.edit_tracks("", |track| track.fragment_us = 400_000)]);
+    fixture.sequencer = Sequencer::with_rule_version(RuleVersion::V3);
+    fixture.run_until(640 * SECOND);
+    send_text(&mut fixture, create_upload("A", &[], TextExtent::Unknown)).unwrap();
+    let [text, video] = ["text", "v0"].map(|name| fixture.get_track(name));
+    assert_eq!((text.first_msn(), text.end_us()), (Some(20), 600_000_000));
+    assert_eq!(video.end_us(), 640_000_000);
+}
+
+#[test]
+fn run_gets_no_cues_of_a_run_whose_name_starts_its_own() {
+    let mut fixture = Fixture::new(&[create_encoder("A.b", "g1", 0..6000)]);
+    fixture.run_until(SECOND);
+    let request = AppendRequest {
+        run: Some("A.b".into()),
+        ..fixture.create_request("g1", "A.b")
+    };
+    fixture.send_request(request);
+    let uploads = ["A", "A.b"].map(|run| create_cue(run, 1000, (3000, 4000, run)));
+    let fixture = run_with_text(fixture, uploads.into(), 7);
+    assert_eq!(describe_cues(&fixture), "A.b@30-40");
 }

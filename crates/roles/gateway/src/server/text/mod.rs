@@ -1,6 +1,7 @@
 //! Subtitles and event tracks. A request that brings them leaves the stream's core before that has seen a byte of it, so
 //! no rule for runs, holes or silent tracks applies to such a track.
 
+mod arrival;
 mod detection;
 mod events;
 mod outbox;

@@ -15,6 +15,7 @@ use livetier_sequencer::{sources::EventUpload, text::TextUpload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::arrival::Arrival;
 use crate::{
     core::{Disk, Failure, FailureReason},
     paths::{self, SectionFile},
@@ -64,8 +65,8 @@ struct StoredSection {
 
 #[derive(Serialize, Deserialize)]
 struct StoredUpload {
-    /// On the wall clock, because the process may restart.
-    received_at_us: i64,
+    #[serde(flatten)]
+    arrival: Arrival,
     upload: Upload,
 }
 
@@ -177,7 +178,10 @@ impl Outbox {
     /// Returns once the origins hold `upload`, or it is on disk.
     pub async fn send_upload(self: &Arc<Self>, upload: Upload) -> Result<(), Failure> {
         let mut stored = StoredUpload {
-            received_at_us: self.services.clock.get_time().wall_us,
+            arrival: Arrival::new(
+                self.services.clock.boot_clock.as_ref(),
+                self.services.clock.get_time(),
+            ),
             upload,
         };
         let has_backlog = {
@@ -262,12 +266,17 @@ impl Outbox {
         }
     }
 
+    fn convert_arrival(&self, stored: &StoredUpload) -> i64 {
+        let clock = &self.services.clock;
+        (stored.arrival).to_monotonic_us(clock.boot_clock.as_ref(), clock.get_time())
+    }
+
     fn set_oldest_arrival(&self, arrived_at_us: Option<i64>) {
         (self.services.backlog_order).set_oldest_arrival(&self.stream, arrived_at_us);
     }
 
     async fn repeat_upload(&self, mut stored: StoredUpload) -> Result<(), Failure> {
-        self.set_oldest_arrival(Some(stored.received_at_us));
+        self.set_oldest_arrival(Some(self.convert_arrival(&stored)));
         loop {
             match self.call_origins(&mut stored).await {
                 Some(result) => return result,
@@ -278,7 +287,8 @@ impl Outbox {
 
     /// Returns `None` if the upload may succeed later.
     async fn call_origins(&self, stored: &mut StoredUpload) -> Option<Result<(), Failure>> {
-        let call = (self.services).put_upload(&mut stored.upload, stored.received_at_us);
+        let received_at_us = self.convert_arrival(stored);
+        let call = (self.services).put_upload(&self.stream, &mut stored.upload, received_at_us);
         match call.await {
             Ok(()) => Some(Ok(())),
             Err(IngestError::Rejected {

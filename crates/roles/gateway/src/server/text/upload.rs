@@ -152,6 +152,7 @@ impl Forwarder<'_> {
                 gateway: self.gateway.into(),
                 run: run.map(String::from),
                 events: Vec::new(),
+                age_us: 0,
                 arrived_at_us: None,
             };
             return forward_events(&self.outbox, upload, bytes, init).await;
@@ -196,6 +197,7 @@ impl Forwarder<'_> {
             clock: CueClock::for_timestamps(input.has_mpeg2_times),
             cues: input.cues,
             extent,
+            age_us: 0,
             arrived_at_us: None,
         };
         upload.validate().map_err(describe_invalid)?;
