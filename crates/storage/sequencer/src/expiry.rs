@@ -2,7 +2,7 @@
 
 use livetier_timeline::{TrackChange, TrackId};
 
-use crate::editor::StreamEditor;
+use crate::{RuleVersion, editor::StreamEditor};
 
 /// A segment outlives its last playlist entry by at least this time, even on full disks.
 const MIN_UNLISTED_MS: u64 = 2000;
@@ -60,10 +60,9 @@ impl StreamEditor<'_> {
             let old_count = self
                 .count_segments_older_than(id, retention_ms)
                 .min(segment_count - recent_count);
-            self.remove_segments(
-                id,
-                old_count.max(self.count_unlisted_segments(id, unlisted_ms)),
-            );
+            let unlisted_count = self.count_unlisted_segments(id, unlisted_ms);
+            let inherited_count = self.count_expired_in_successor(id).unwrap_or(0);
+            self.remove_segments(id, old_count.max(unlisted_count).max(inherited_count));
         }
     }
 
@@ -97,6 +96,17 @@ impl StreamEditor<'_> {
         state.segment_times_ms.remove_front(count);
         state.unlistings.retain(|&(msn, _)| msn > first_msn);
         state.last_expired = Some(last);
+    }
+
+    /// Counts the segments of a superseded epoch that have expired in the name's current epoch. The
+    /// two share those bytes, so keeping them longer would double the disk space of a window.
+    fn count_expired_in_successor(&self, id: TrackId) -> Option<usize> {
+        let successor = (self.recorder.timeline.find_stream(&self.stream().name))
+            .filter(|stream| stream.epoch != self.epoch && self.rule_version >= RuleVersion::V4)?;
+        let track = successor.tracks.get(usize::from(id))?;
+        let first_msn = track.first_msn().or(track.next_segment_msn())?;
+        let segments = self.get_track(id).segments();
+        Some(segments.partition_point(|segment| segment.header.msn < first_msn))
     }
 
     fn count_segments_older_than(&self, id: TrackId, age_ms: u64) -> usize {

@@ -35,7 +35,7 @@ impl Sequencer {
     }
 
     /// Continues each stream that has not ended under a new epoch. The previous epoch remains as
-    /// a superseded stream for one window, so that the URIs of its intact parts stay valid.
+    /// a superseded stream, so that the URIs of its intact parts stay valid until those expire.
     ///
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn renew_epochs(&mut self, seed: u64) {

@@ -1,5 +1,7 @@
 //! The time between a segment's last playlist entry and its expiry.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 /// Runs `advance` until segment 0 has expired. Returns the numbers of the steps after which it had
@@ -70,4 +72,28 @@ fn full_disks_expire_segments_by_the_clock_alone_but_not_within_the_window() {
     assert_eq!((29 + unlisted_step, 29 + expired_step), (43, 45));
     assert_eq!(fixture.stream().tracks[0].first_msn(), Some(1));
     fixture.publish_segments(&[0], 15..16);
+}
+
+#[test]
+fn segments_of_superseded_epochs_expire_with_those_of_the_current_one() {
+    let mut fixture = Fixture::with_tracks(&["video"], 60);
+    fixture.publish_segments(&[0], 0..50);
+    let (original, window_count) = (
+        fixture.stream().epoch,
+        fixture.stream().tracks[0].segments().len(),
+    );
+    for msn in 50..80 {
+        if [50, 55].contains(&msn) {
+            fixture.sequencer.renew_epochs(msn);
+            fixture.follower = fixture.sequencer.timeline().clone();
+        }
+        fixture.publish_segments(&[0], msn..msn + 1);
+        let parts = fixture.follower.streams().flat_map(Stream::iter_parts);
+        let checksums = BTreeSet::from_iter(parts.map(|(_, part)| part.checksum.0));
+        assert!(checksums.len() <= 2 * (window_count + 1), "{msn}");
+        let original_track = &fixture.follower.get_stream(original).unwrap().tracks[0];
+        assert!(
+            original_track.first_msn().unwrap() <= fixture.stream().tracks[0].first_msn().unwrap()
+        );
+    }
 }
