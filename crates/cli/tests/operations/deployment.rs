@@ -91,7 +91,9 @@ async fn shields_and_edges_join_and_leave_without_restarts() {
 #[test]
 fn init_refuses_a_host_list_that_predates_the_replacement_of_an_origin() {
     let deployment = Deployment::new();
-    deployment.initialize_hosts(&NAMES);
+    let config = deployment.initialize_hosts(&NAMES);
+    let https = config.find_node("origin-2").unwrap().https.as_ref();
+    let base_port = https.unwrap().bind.port();
     let output = Command::new(PROGRAM)
         .args([
             "replace-origin",
@@ -103,9 +105,10 @@ fn init_refuses_a_host_list_that_predates_the_replacement_of_an_origin() {
         .arg(deployment.config_path())
         .output()
         .unwrap();
-    let expected_line = "origin-2 origin 127.0.9.99 region=default\n";
+    let expected_line =
+        format!("origin-2 origin 127.0.9.99 region=default base_port={base_port}\n");
     assert!(
-        String::from_utf8_lossy(&output.stdout).contains(expected_line),
+        String::from_utf8_lossy(&output.stdout).contains(&expected_line),
         "{output:?}"
     );
     assert_usage_error(deployment.run_init(&NAMES), "has origin-2 on 127.0.9.99");
