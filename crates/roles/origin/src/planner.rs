@@ -1,10 +1,16 @@
 //! Runs the sequencer's planner while this origin leads, and proposes its plans.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
 use livetier_consensus::Phase;
+use livetier_node::status::NodeStatus;
 use livetier_sequencer::{
     Command,
     sources::{Plan, PlannerInput, SourceCommand, plan_stream},
@@ -12,13 +18,16 @@ use livetier_sequencer::{
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{MissedTickBehavior, interval},
+    time::{Instant, MissedTickBehavior, interval},
 };
 
 use crate::{Origin, log::Operation};
 
 /// The resolution of the planner's timeouts.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(50);
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
+/// Keeps a status reply within its size limit.
+const MAX_WARNINGS: usize = 32;
 
 /// The names of the streams that have changed since the planner last ran.
 #[derive(Default)]
@@ -37,9 +46,16 @@ impl PlannerQueue {
 /// A stream has at most one plan in progress. A plan states what it has read, so one that a deposed
 /// or lagging leader proposes is rejected.
 pub(crate) async fn run_planner(origin: Arc<Origin>) {
+    let source = Arc::downgrade(&origin);
+    origin.context.add_status_source(move |report| {
+        if let Some(origin) = source.upgrade() {
+            report_plan_failures(&origin, report);
+        }
+    });
     let mut timer = interval(PLANNING_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let (mut proposals, mut busy_streams) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut logged_times = BTreeMap::new();
     loop {
         let mut includes_all_streams = false;
         tokio::select! {
@@ -47,6 +63,7 @@ pub(crate) async fn run_planner(origin: Arc<Origin>) {
             Some((name, is_applied)) = proposals.next() => {
                 let name: String = name;
                 busy_streams.remove(&name);
+                log_failure(&origin, &name, &mut logged_times);
                 if is_applied {
                     origin.planner.add_stream(&name);
                 }
@@ -81,6 +98,30 @@ fn create_plan(origin: &Origin, name: &str) -> Option<Plan> {
         random: origin.log.generate_proposal_id().nonce,
     };
     plan_stream(&origin.log.read_state().sequencer, name, &input)
+}
+
+/// Logs the failed step of the stream `name`, if it has one. `logged_times` limits the rate.
+fn log_failure(origin: &Origin, name: &str, logged_times: &mut BTreeMap<String, Instant>) {
+    logged_times.retain(|_, time| time.elapsed() < FAILURE_LOG_INTERVAL);
+    if !logged_times.contains_key(name)
+        && let Some(failure) = (origin.log.read_state().sequencer).describe_plan_failure(name)
+    {
+        tracing::warn!(stream = name, "{failure}");
+        logged_times.insert(name.into(), Instant::now());
+    }
+}
+
+/// Adds a warning for each stream with a failed step to the leader's status.
+fn report_plan_failures(origin: &Origin, report: &mut NodeStatus) {
+    if origin.log.get_status().phase != Phase::Leader {
+        return;
+    }
+    let sequencer = &origin.log.read_state().sequencer;
+    let warnings = sequencer.list_source_streams().filter_map(|name| {
+        let failure = sequencer.describe_plan_failure(name)?;
+        Some(format!("In stream {name}, {failure}."))
+    });
+    report.warnings.extend(warnings.take(MAX_WARNINGS));
 }
 
 /// Returns whether `plan` is known to have been accepted.

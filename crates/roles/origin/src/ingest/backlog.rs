@@ -26,18 +26,22 @@ pub(super) async fn wait_for_backlog(
 ) -> IngestResult<()> {
     origin.require_current_state().await?;
     let requested_at_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
-    let (mut previous, mut progressed_at) = (None, Instant::now());
+    let (mut progress, mut progressed_at) = (i64::MIN, Instant::now());
     while let Some(backlog) = find_backlog(origin, stream, requested_at_us, is_forced)? {
-        if previous.as_ref() != Some(&backlog) {
-            progressed_at = Instant::now();
+        if backlog.progress > progress {
+            (progress, progressed_at) = (backlog.progress, Instant::now());
         }
         if progressed_at.elapsed() >= PROGRESS_TIMEOUT {
             return Err(IngestError::Backlog(match backlog.gateway {
                 Some(name) => format!("{name} cannot upload its spool (see livetier status)"),
-                None => "the origins have recorded media that they cannot publish yet".into(),
+                None => match (origin.log.read_state().sequencer).describe_plan_failure(stream) {
+                    Some(failure) => {
+                        format!("{failure}; add ?force=true to end the stream without that media")
+                    }
+                    None => "the origins have recorded media that they cannot publish yet".into(),
+                },
             }));
         }
-        previous = Some(backlog);
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
@@ -54,7 +58,7 @@ fn find_backlog(
     let is_silent =
         |report: &GatewayReport| report.received_at_us.max(requested_at_us) < silent_before_us;
     let is_awaited = |report: &GatewayReport| !(is_forced && is_silent(report));
-    let backlog = sequencer.find_backlog_among(stream, requested_at_us, is_awaited);
+    let backlog = sequencer.find_backlog_among(stream, requested_at_us, is_awaited, !is_forced);
     let gateway = backlog
         .as_ref()
         .and_then(|backlog| backlog.gateway.as_deref());

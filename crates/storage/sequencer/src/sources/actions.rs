@@ -13,7 +13,7 @@ use super::{
     publisher::Publisher,
 };
 use crate::{
-    Rejection,
+    Rejection, RuleVersion,
     editor::{StreamEditor, StreamState},
     parts::validate_size,
 };
@@ -291,7 +291,9 @@ impl Publisher<'_, '_> {
             cursor.is_some_and(|cursor| cursor.find_next_part(recording) == Some((&part, true)));
         let is_decodable =
             part.independent || (is_continuous && grid.can_chain(track) && msn == next_msn);
+        // A detached cursor only marks its track's position, which another ladder may continue.
         let is_misassigned = (cursors.iter())
+            .filter(|(_, cursor)| cursor.is_attached || self.editor.rule_version < RuleVersion::V4)
             .any(|(other, cursor)| (*other == track) != (cursor.source_track == source_track));
         if is_misassigned {
             Err(reject(

@@ -6,7 +6,9 @@ use super::{
     AppendRequest, GatewayReport, MAX_APPEND_EVENTS, MAX_APPEND_PARTS, Recording, Source,
     SourceEvent, SourcePart, StreamSources, TrackAppend, recording::is_in_order,
 };
-use crate::{MAX_STREAMS, Rejection, Sequencer, dates::DATE_RANGE_US, parts::validate_size};
+use crate::{
+    MAX_STREAMS, Rejection, RuleVersion, Sequencer, dates::DATE_RANGE_US, parts::validate_size,
+};
 
 /// An encoder that restarts every 2 s stays below this in the default window.
 const MAX_SOURCES: usize = 4096;
@@ -39,7 +41,8 @@ impl Sequencer {
             .or_default();
         let (mut is_stored, mut is_complete) = (false, true);
         for append in &request.tracks {
-            let is_accepted = entry.append_parts(request, append, self.clock_ms, window_ms);
+            let is_accepted =
+                entry.append_parts(request, append, self.clock_ms, window_ms, self.rule_version);
             is_stored |= is_accepted;
             is_complete &= is_accepted || append.parts.is_empty();
         }
@@ -83,8 +86,13 @@ impl Sequencer {
 
     fn check_source_capacity(&self, request: &AppendRequest) -> Result<(), Rejection> {
         let Some(entry) = self.sources.streams.get(&request.stream) else {
-            let count = self.sources.streams.len() + 1;
-            return check_count("streams with sources", count, MAX_STREAMS);
+            // A deleted stream's sources remain for its window, so that no gateway sends them again.
+            let names = self.sources.streams.iter().filter(|(name, entry)| {
+                self.rule_version < RuleVersion::V4
+                    || !entry.arrival_index.is_empty()
+                    || !self.sources.deleted_at_us.contains_key(*name)
+            });
+            return check_count("streams with sources", names.count() + 1, MAX_STREAMS);
         };
         let source = entry.sources.get(&request.source);
         let is_new_gateway = !entry.gateways.contains_key(&request.gateway);
@@ -123,6 +131,7 @@ impl StreamSources {
         append: &TrackAppend,
         clock_ms: u64,
         retention_ms: u64,
+        rule_version: RuleVersion,
     ) -> bool {
         let source = self.sources.get_mut(&request.source);
         let stored = source.and_then(|source| source.tracks.get_mut(&append.track));
@@ -134,6 +143,9 @@ impl StreamSources {
             || !recording.insert_parts(append, clock_ms, retention_ms)
         {
             return false;
+        }
+        if !is_new && rule_version >= RuleVersion::V4 {
+            recording.record_codec_change(append);
         }
         if let Some(description) = &append.description {
             recording.description.clone_from(description);

@@ -7,6 +7,7 @@
 mod actions;
 mod alignment;
 mod append;
+mod attempts;
 mod clock;
 mod continuation;
 mod event_tracks;
@@ -42,7 +43,7 @@ use self::{
     planner::Target,
     publication::Grid,
 };
-use crate::{Outcome, Rejection, Sequencer, editor::StreamEditor};
+use crate::{Outcome, Rejection, RuleVersion, Sequencer, editor::StreamEditor};
 
 /// The sources of all streams.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,6 +77,8 @@ struct StreamSources {
     reachable_at_us: i64,
     /// See [`PlanCondition::version`].
     version: u64,
+    #[serde(skip_serializing_if = "attempts::Attempts::is_empty")]
+    attempts: attempts::Attempts,
 }
 
 /// What a gateway has last reported about a stream.
@@ -294,14 +297,14 @@ impl Sequencer {
         let entry = self.sources.streams.get_mut(name);
         let entry = entry.filter(|_| condition == plan.condition);
         entry.ok_or(Rejection::StaleRequest)?.version += 1;
-        let mut result = Ok(Outcome::Applied);
-        for action in &plan.actions {
-            if let Err(rejection) = self.apply_action(name, action, records) {
-                result = result.and(Err(rejection));
-            }
-        }
+        let actions = plan.actions.iter();
+        let results =
+            Vec::from_iter(actions.map(|action| self.apply_action(name, action, records)));
         self.publish_source(name, records);
-        result
+        if self.rule_version >= RuleVersion::V4 {
+            self.record_attempts(name, &plan.actions, &results);
+        }
+        Result::<(), _>::from_iter(results).map(|()| Outcome::Applied)
     }
 
     fn apply_action(

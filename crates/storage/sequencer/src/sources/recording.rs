@@ -69,6 +69,9 @@ pub struct Recording {
     expiry_steps: VecDeque<ExpiryStep>,
     #[serde(skip_serializing_if = "livetier_encoding::is_default")]
     pub(super) keys: RecordedKeys,
+    /// The parts before this decode time have another kind or codec than `description`.
+    #[serde(skip_serializing_if = "livetier_encoding::is_default")]
+    pub(super) codec_start_us: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -209,6 +212,16 @@ impl Recording {
         true
     }
 
+    /// Notes where the kind or the codec changes, if the description of the stored `append` does that.
+    pub(super) fn record_codec_change(&mut self, append: &TrackAppend) {
+        let newest = (append.parts.chunk_by(|a, b| a.section == b.section)).next_back();
+        if let Some((description, [first, ..])) = append.description.as_ref().zip(newest)
+            && !is_same_codec(&self.description, description)
+        {
+            self.codec_start_us = first.start_us;
+        }
+    }
+
     fn push_part(&mut self, mut part: SourcePart) {
         part.follows_hole = self
             .get_predecessor(self.parts.len())
@@ -311,4 +324,9 @@ impl Recording {
 /// than that sample.
 pub(super) fn is_in_order(earlier: &SourcePart, later: &SourcePart) -> bool {
     later.start_us > earlier.last_sample.time_us && later.end_us > earlier.end_us
+}
+
+/// Profile, level and resolution may change.
+pub(super) fn is_same_codec(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    old.kind == new.kind && old.codecs.split('.').next() == new.codecs.split('.').next()
 }

@@ -51,6 +51,7 @@ impl Sequencer {
             }
             is_retained
         });
+        entry.attempts.remove_expired(self.sources.clock_us);
         let has_sources = !entry.sources.is_empty();
         let retention_ms = self.get_retention_ms(&name, SourceSettings::default());
         entry.gateways.retain(|_, report| {
@@ -81,6 +82,7 @@ impl SourceTable {
         };
         entry.version += 1;
         entry.gateways.clear();
+        entry.attempts = Default::default();
         (entry.arrival_index).retain(|(_, id)| entry.sources[id].started_at_us > deleted_at_us);
         let sources =
             (entry.sources.values_mut()).filter(|source| source.started_at_us <= deleted_at_us);

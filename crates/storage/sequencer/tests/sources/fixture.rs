@@ -35,6 +35,9 @@ pub struct Fixture {
     pub upload_interval_us: Option<(&'static str, i64)>,
     /// Changes each plan, whose rejection is then no failure.
     pub plan_editor: Option<PlanEditor>,
+    /// The log may refuse plans.
+    pub allows_rejections: bool,
+    pub plan_count: usize,
     /// Adds to the append of each upload.
     pub append_editor: Option<fn(&Upload, &mut TrackAppend)>,
     pub uploads: BTreeMap<Checksum, Upload>,
@@ -80,7 +83,8 @@ impl Fixture {
 
     /// Changes each part that has not been sent yet.
     pub fn edit_uploads(&mut self, edit: impl Fn(&mut Upload)) {
-        self.pending.iter_mut().for_each(edit);
+        let uploads = self.pending.iter_mut().chain(self.uploads.values_mut());
+        uploads.for_each(edit);
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
@@ -219,8 +223,9 @@ impl Fixture {
                 return;
             };
             let result = self.apply_source_command(SourceCommand::Plan(plan.clone()));
+            self.plan_count += 1;
             assert!(
-                result.is_ok() && count < 200,
+                (result.is_ok() || self.allows_rejections) && count < 200,
                 "{result:?} at {} for {plan:?}",
                 self.time_us
             );

@@ -1,12 +1,13 @@
 //! Runs whose tracks differ from the stream's.
 
 use livetier_sequencer::Command;
-use livetier_timeline::{Epoch, Position};
+use livetier_timeline::{Epoch, Position, TrackKind};
 
 use crate::{
     encoder::{Encoder, SECOND, create_encoder, create_track},
-    fixture::{Fixture, STREAM, run_encoders},
+    fixture::{Fixture, ORIGIN_US, STREAM, run_encoders},
     operators::put_part,
+    switches::{create_locked_encoder, measure_skip_us},
 };
 
 /// Names the tracks by index, as ffmpeg does. A format is a resolution or a language.
@@ -38,8 +39,14 @@ fn added_rendition_shifts_no_language() {
             .describe_track("1-video")
             .starts_with("- - - - - - | B0-20")
     );
+    assert_formats_match(&fixture);
+}
+
+/// Checks that each track has only media of its own format.
+fn assert_formats_match(fixture: &Fixture) {
     for definition in &fixture.get_stream().definition.tracks {
         for upload in fixture.list_published(&definition.name) {
+            assert_eq!(upload.description.codecs, definition.codecs);
             assert_eq!(upload.description.language, definition.language);
             assert_eq!(upload.description.resolution, definition.resolution);
         }
@@ -130,4 +137,136 @@ fn tracks_are_added_to_a_full_window_of_a_day() {
     fixture.run_until(13 * SECOND);
     assert_eq!(fixture.count_unpublished(), 0);
     assert_eq!(fixture.get_track("v1").segments().len(), 43_004);
+}
+
+#[test]
+fn ladder_changes_with_epoch_times() {
+    let ladders: [&[&str]; 4] = [
+        &["640x360", "320x180", "eng", "spa"],
+        &["640x360", "eng", "spa"],
+        &["640x360", "spa"],
+        &["640x360", "320x180", "eng", "spa"],
+    ];
+    for pause_ms in [0, 2000] {
+        let encoders = (["A", "B", "C", "D"].into_iter().zip(ladders).zip(0..)).map(
+            |((id, formats), index)| {
+                let start_ms = index * (12_000 + pause_ms);
+                Encoder {
+                    first_decode_time_us: ORIGIN_US + start_ms * 1000,
+                    ..create_ladder(id, start_ms, formats)
+                }
+            },
+        );
+        let fixture = run_encoders(&Vec::from_iter(encoders), 56);
+        assert_eq!(fixture.count_unpublished(), 0, "{pause_ms}");
+        assert_formats_match(&fixture);
+    }
+}
+
+#[test]
+fn locked_standby_with_another_codec_is_refused() {
+    let standby = create_locked_encoder("B", "g2", 0..16_000, 0).edit_tracks("v1", |track| {
+        track.description.codecs = "hvc1.1.6.L93.B0".into()
+    });
+    let fixture = run_encoders(&[create_locked_encoder("A", "g1", 0..7000, 0), standby], 17);
+    assert!(fixture.describe_track("v0").ends_with("B140-160"));
+    assert_formats_match(&fixture);
+}
+
+#[test]
+fn track_that_changes_its_kind_within_a_run_gets_another_name() {
+    let first = create_encoder("A", "g1", 0..16_000).edit_tracks("a0", |track| {
+        (track.has_marks, track.section_change_us) = (true, 8 * SECOND)
+    });
+    let mut fixture = Fixture::new(&[first, create_encoder("B", "g1", 17_000..23_000)]);
+    fixture.edit_uploads(|upload| {
+        if (upload.encoder.id, &*upload.description.name) == ("A", "a0")
+            && upload.part.start_us >= 8 * SECOND
+        {
+            upload.description.kind = TrackKind::Video;
+            upload.description.codecs = "avc1.64001e".into();
+        }
+    });
+    fixture.run_until(24 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert_formats_match(&fixture);
+}
+
+#[test]
+fn refused_video_withholds_no_audio() {
+    let second = create_encoder("B", "g1", 7000..30_000).edit_tracks("v", |track| {
+        track.description.codecs = "hvc1.1.6.L93.B0".into()
+    });
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..6000), second], 12);
+    assert!(fixture.describe_track("a0").contains("| B0-20 B20-40"));
+}
+
+#[test]
+fn video_that_starts_inside_the_first_audio_part_is_published() {
+    for delay_ms in (0..13_000).step_by(500) {
+        let encoder = create_encoder("A", "g1", 0..36_000).edit_tracks("", |track| {
+            (track.has_marks, track.fragment_us) = (true, 6 * SECOND);
+            track.key_frame_intervals_us = vec![6 * SECOND];
+        });
+        let encoder = encoder.edit_tracks("v", |track| {
+            if delay_ms > 0 {
+                track.key_frame_intervals_us.insert(0, delay_ms * 1000);
+                track.dropouts.push(0..delay_ms * 1000);
+            }
+        });
+        let fixture = run_encoders(&[encoder], 50);
+        let description = fixture.describe_track("a0");
+        assert_eq!(fixture.count_unpublished(), 0, "{delay_ms}: {description}");
+    }
+}
+
+#[test]
+fn standby_with_more_tracks_and_rare_key_frames_stops_nothing() {
+    for (interval_s, is_locked) in [(8, false), (1000, false), (8, true), (1000, true)] {
+        let [active, mut standby] =
+            [("A", "g1", 0), ("B", "g2", 6000)].map(|(id, gateway, ms)| match is_locked {
+                true => create_locked_encoder(id, gateway, ms..40_000, 0),
+                false => create_encoder(id, gateway, ms..40_000),
+            });
+        standby.tracks.push(create_track("a1"));
+        let standby = standby.edit_tracks("v", |track| {
+            track.key_frame_intervals_us = vec![interval_s * SECOND]
+        });
+        let fixture = run_encoders(&[active, standby], 40);
+        let description = fixture.describe_track("v0");
+        assert_eq!(description.contains('B'), interval_s == 8, "{description}");
+        let max_skip_us = if is_locked { 2_500_000 } else { 400_000 };
+        assert!(
+            measure_skip_us(&fixture, "v0") <= max_skip_us,
+            "{description}"
+        );
+        assert!(
+            fixture.get_longest_pause_us() <= max_skip_us + 400_000,
+            "{description}"
+        );
+        assert!(fixture.publication_times_us.last() >= Some(&(39 * SECOND)));
+    }
+}
+
+#[test]
+fn language_that_follows_the_first_segment_decides_the_track() {
+    for formats in [&["640x360", "spa"][..], &["640x360", "spa", "eng"]] {
+        let encoders = [
+            create_ladder("A", 0, &["640x360", "eng", "spa"]),
+            create_ladder("B", 13_000, formats),
+        ];
+        let mut fixture = Fixture::new(&encoders.map(|encoder| {
+            encoder.edit_tracks("", |track| {
+                (track.has_marks, track.fragment_us) = (true, 2 * SECOND)
+            })
+        }));
+        fixture.append_editor = Some(|upload, append| {
+            if upload.part.start_us == 0 {
+                append.description.as_mut().unwrap().language = None;
+            }
+        });
+        fixture.run_until(26 * SECOND);
+        assert_eq!(fixture.count_unpublished(), 0);
+        assert_formats_match(&fixture);
+    }
 }

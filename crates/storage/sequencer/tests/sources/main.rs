@@ -2,6 +2,7 @@
 
 mod clock;
 mod encoder;
+mod failures;
 mod fixture;
 mod holes;
 mod ladders;

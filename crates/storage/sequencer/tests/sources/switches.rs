@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Checks that no capture time is published twice, and returns the longest that is skipped.
-fn measure_skip_us(fixture: &Fixture, track: &str) -> i64 {
+pub fn measure_skip_us(fixture: &Fixture, track: &str) -> i64 {
     let published = fixture.list_published(track);
     let skips_us = published.array_windows().map(|[earlier, later]| {
         later.captured_at_us - earlier.captured_at_us - earlier.part.duration_us()
@@ -278,7 +278,7 @@ fn standby_replaces_a_source_whose_gateway_falls_behind() {
 }
 
 /// Returns an encoder with epoch timestamps, whose clock is `offset_s` ahead.
-fn create_locked_encoder(
+pub fn create_locked_encoder(
     id: &'static str,
     gateway: &'static str,
     times_ms: Range<i64>,

@@ -1,6 +1,8 @@
 //! Derives a stream's durations from a source, and revises them when its start proves untypical.
 
-use livetier_timeline::{StreamDefinition, TrackDefinition, TrackKind};
+use std::collections::BTreeMap;
+
+use livetier_timeline::{Epoch, StreamDefinition, TrackDefinition, TrackKind};
 
 use super::{
     Decision, Inputs, MAX_SEGMENT_US, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
@@ -85,10 +87,26 @@ impl Cadence {
 }
 
 impl Inputs<'_> {
-    /// Returns the definition of a new stream, or `None` if more input is needed first.
-    pub(super) fn derive_definition(&self) -> Option<StreamDefinition> {
+    /// Creates the stream for the earliest run whose definition the log has not just refused.
+    pub(super) fn plan_creation(&self) -> Option<Action> {
         let sources = self.list_sources_around(0);
-        let source = *sources.values().min_by_key(|source| source.started_at_us)?;
+        let mut candidates = Vec::from_iter(sources.values());
+        candidates.sort_by_key(|source| source.started_at_us);
+        let mut actions = candidates.into_iter().map_while(|source| {
+            Some(Action::CreateStream {
+                definition: self.derive_definition(source, &sources)?,
+                epoch: Epoch(self.clocks.random),
+            })
+        });
+        actions.find(|action| !self.is_suspended(None, action))
+    }
+
+    /// Returns the definition of a new stream for `source`, or `None` if more input is needed first.
+    fn derive_definition(
+        &self,
+        source: &Source,
+        sources: &BTreeMap<&str, &Source>,
+    ) -> Option<StreamDefinition> {
         let recordings = || {
             source
                 .tracks
@@ -260,11 +278,7 @@ impl Planner<'_> {
             };
             actions.extend((revised != rules).then_some(Action::SetRules(revised)));
         }
-        Decision {
-            actions,
-            track_mask: 0,
-        }
-        .into_option()
+        Some(actions.into())
     }
 }
 

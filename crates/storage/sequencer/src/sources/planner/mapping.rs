@@ -14,11 +14,14 @@ use crate::{
     sources::{
         Action, Recording, Source,
         publication::{Grid, Publication},
+        recording::is_same_codec,
     },
 };
 
 /// Bit rates and frame rates of a shorter recording do not replace the stream's.
 const MIN_MEASUREMENT_US: i64 = 3_000_000;
+/// An encoder's MPD follows its first media within this time.
+const MAX_MANIFEST_DELAY_US: i64 = 500_000;
 
 /// Where a source's track is published.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,14 +51,19 @@ pub(in crate::sources) fn map_tracks<'a>(
         old.zip(new)
             .is_some_and(|(old, new)| !is_same_content(old, &new.description))
     };
+    // A detached cursor can come from an earlier source on the same timeline, with another ladder.
     let is_assigned = |name: &str, id| {
         let cursor = publication.and_then(|publication| publication.cursors.get(&id));
-        cursor.is_some_and(|cursor| cursor.source_track == name)
+        cursor.is_some_and(|cursor| {
+            let published_us = source.tracks[name].published_until_us;
+            cursor.source_track == name
+                && (cursor.is_attached || published_us == Some(cursor.last.last_sample.time_us))
+        })
     };
     let is_match = |rank, name: &str, new: &TrackDefinition, id: TrackId| {
         let old = &tracks[usize::from(id)];
         match rank {
-            0 => is_assigned(name, id),
+            0 => is_assigned(name, id) && is_same_codec(old, new),
             1 => old.name == name && is_same_content(old, new),
             2 => {
                 (has_shifted(name) || has_shifted(&old.name))
@@ -131,11 +139,6 @@ fn format_alias(name: &str, description: &TrackDefinition) -> String {
     )
 }
 
-/// Profile, level and resolution may change.
-fn is_same_codec(old: &TrackDefinition, new: &TrackDefinition) -> bool {
-    old.kind == new.kind && old.codecs.split('.').next() == new.codecs.split('.').next()
-}
-
 fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
     let languages = old.language.as_ref().zip(new.language.as_ref());
     is_same_codec(old, new) && languages.is_none_or(|(old, new)| old == new)
@@ -172,11 +175,38 @@ impl Planner<'_> {
         let actions = self.add_tracks(source, Some(grid.publication), |recording| {
             self.find_first_msn(grid, recording)
         });
-        Decision {
-            actions,
-            track_mask: 0,
-        }
-        .into_option()
+        Some(actions.into())
+    }
+
+    /// Whether each attached track has the same meaning in `source`, or is absent from it.
+    pub(super) fn keeps_attached_tracks(&self, grid: Grid, source: &Source) -> bool {
+        let targets = map_tracks(self.stream, source, None);
+        let mut cursors = grid.publication.cursors.iter();
+        cursors.all(|(&track, cursor)| {
+            let target = targets.get(cursor.source_track.as_str());
+            !cursor.is_attached || target.is_none_or(|target| *target == Target::Existing(track))
+        })
+    }
+
+    /// Whether an audio track of the new `source` may yet state a language that belongs in another
+    /// track. ffmpeg states it only in its MPD, which can follow the first segment.
+    pub(super) fn awaits_language(&self, source: &Source) -> bool {
+        let tracks = &self.stream.definition.tracks;
+        let audio_count = (tracks.iter().filter(|track| track.kind == TrackKind::Audio)).count();
+        let is_undecided = |(track, (_, recording)): (TrackId, (&str, &Recording))| {
+            let ends = recording.parts.front().zip(recording.parts.back());
+            let timeout_us = self.inputs.get_timeout_us(source, source);
+            recording.description.kind == TrackKind::Audio
+                && recording.description.language.is_none()
+                && tracks[usize::from(track)].language.is_some()
+                && ends.is_some_and(|(first, last)| {
+                    last.arrived_at_us - first.arrived_at_us < MAX_MANIFEST_DELAY_US
+                        && !(self.inputs).has_waited(source, last.arrived_at_us, timeout_us)
+                })
+        };
+        audio_count > 1
+            && source.is_unpublished()
+            && (self.list_mapped_tracks(source, None).into_iter()).any(is_undecided)
     }
 
     /// Corrects the descriptions of the attached tracks.
@@ -195,11 +225,7 @@ impl Planner<'_> {
         if actions.iter().any(|action| self.adds_captions(action)) {
             actions.push(Action::ShiftDates { offset_us: 0 });
         }
-        Decision {
-            actions,
-            track_mask: 0,
-        }
-        .into_option()
+        Some(actions.into())
     }
 
     fn adds_captions(&self, action: &Action) -> bool {
@@ -245,6 +271,7 @@ impl Planner<'_> {
             .iter()
             .map(|track| track.segments().len());
         let track_count = GAP_BUDGET as usize / segment_counts.max().unwrap_or(0).max(1);
+        let actions = actions.filter(|action| !self.is_suspended(action));
         actions.take(track_count.max(1)).collect()
     }
 
@@ -255,6 +282,9 @@ impl Planner<'_> {
         recording: &Recording,
     ) -> Option<Action> {
         let old = &self.stream.definition.tracks[usize::from(track)];
+        if !is_same_codec(old, &recording.description) {
+            return None;
+        }
         let mut new = TrackDefinition {
             name: old.name.clone(),
             default: old.default,

@@ -1,5 +1,6 @@
 //! Decides what a stream publishes. No stored log depends on this module, so it may change freely.
 
+mod backlog;
 mod copies;
 mod dates;
 mod limits;
@@ -12,7 +13,8 @@ mod timing;
 
 use std::collections::BTreeMap;
 
-use livetier_timeline::{Epoch, Stream, TrackId};
+pub use backlog::Backlog;
+use livetier_timeline::{Stream, TrackId};
 pub(super) use mapping::{Target, map_tracks};
 
 use self::timing::STUCK_BACKLOG_US;
@@ -24,8 +26,6 @@ const TRACK_DISCOVERY_US: i64 = 1_000_000;
 const MAX_SEGMENT_US: i64 = 30_000_000;
 /// Bounds the sources that one plan considers.
 const NEIGHBOR_COUNT: usize = 8;
-/// Longer than any wait of the planner.
-const MAX_WAIT_US: i64 = 3_600_000_000;
 
 /// The leader's clocks and a random number.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,15 +35,6 @@ pub struct PlannerInput {
     /// Microseconds since the Unix epoch. Only dates depend on it.
     pub wall_us: i64,
     pub random: u64,
-}
-
-/// Media that has reached a gateway, and is not published yet.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Backlog {
-    /// The gateway that may hold it. `None` if it is in the log, and awaits a plan.
-    pub gateway: Option<String>,
-    /// Rises as the backlog shrinks.
-    pub progress: i64,
 }
 
 /// Actions, and the tracks in which a further part would make them stale.
@@ -86,10 +77,7 @@ pub fn plan_stream(sequencer: &Sequencer, name: &str, input: &PlannerInput) -> O
         }),
     };
     let decision = match stream {
-        None => Decision::from(Action::CreateStream {
-            definition: inputs.derive_definition()?,
-            epoch: Epoch(input.random),
-        }),
+        None => inputs.plan_creation()?.into(),
         Some(stream) if stream.ended => return None,
         Some(stream) => Planner::new(inputs, stream).decide_next_step()?,
     };
@@ -102,40 +90,6 @@ pub fn plan_stream(sequencer: &Sequencer, name: &str, input: &PlannerInput) -> O
         },
         actions: decision.actions,
     })
-}
-
-impl Sequencer {
-    /// Returns what an end of `stream` at the cluster time `requested_at_us` must wait for.
-    pub fn find_backlog(&self, stream: &str, requested_at_us: i64) -> Option<Backlog> {
-        self.find_backlog_among(stream, requested_at_us, |_| true)
-    }
-
-    /// Like [`Self::find_backlog`], but leaves out the gateways whose report fails `is_awaited`.
-    pub fn find_backlog_among(
-        &self,
-        stream: &str,
-        requested_at_us: i64,
-        is_awaited: impl Fn(&super::GatewayReport) -> bool,
-    ) -> Option<Backlog> {
-        let reports = self.list_backlogs(stream).filter(|(_, report)| {
-            !report.is_idle && report.complete_at_us < requested_at_us && is_awaited(report)
-        });
-        if let Some((gateway, report)) = reports.min_by_key(|(_, report)| report.complete_at_us) {
-            return Some(Backlog {
-                gateway: Some(gateway.into()),
-                progress: report.complete_at_us,
-            });
-        }
-        let input = PlannerInput {
-            now_us: self.sources.clock_us + MAX_WAIT_US,
-            ..PlannerInput::default()
-        };
-        let plan = plan_stream(self, stream, &input)?;
-        Some(Backlog {
-            gateway: None,
-            progress: requested_at_us.saturating_add_unsigned(plan.condition.version),
-        })
-    }
 }
 
 impl<'a> Planner<'a> {
@@ -162,15 +116,34 @@ impl<'a> Planner<'a> {
 
     fn decide_next_step(&self) -> Option<Decision> {
         let Some((grid, source)) = self.get_selected() else {
-            return self.plan_first_selection();
+            return self.filter_decision(self.plan_first_selection()?);
         };
-        (self.plan_continuation(grid, source))
-            .or_else(|| self.plan_repairs(grid, source))
-            .or_else(|| self.plan_new_tracks(grid, source))
-            .or_else(|| self.plan_switch(grid, source))
-            .or_else(|| self.plan_limits(grid, source))
-            .or_else(|| self.plan_dates(grid, source))
-            .or_else(|| self.plan_descriptions(grid, source))
+        let filter = |decision| self.filter_decision(decision);
+        (self.plan_continuation(grid, source).and_then(filter))
+            .or_else(|| self.plan_repairs(grid, source).and_then(filter))
+            .or_else(|| self.plan_new_tracks(grid, source).and_then(filter))
+            .or_else(|| self.plan_switch(grid, source).and_then(filter))
+            .or_else(|| self.plan_limits(grid, source).and_then(filter))
+            .or_else(|| self.plan_dates(grid, source).and_then(filter))
+            .or_else(|| self.plan_descriptions(grid, source).and_then(filter))
+    }
+
+    /// Returns `decision`, unless it has no action that has not just failed.
+    fn filter_decision(&self, decision: Decision) -> Option<Decision> {
+        let is_suspended = (decision.actions.iter()).all(|action| self.is_suspended(action));
+        (!is_suspended).then_some(decision)
+    }
+
+    fn is_suspended(&self, action: &Action) -> bool {
+        let publication = self.state.publication.as_ref();
+        let selected = publication.map(|publication| publication.source.as_str());
+        self.inputs.is_suspended(selected, action)
+    }
+
+    /// Lists the recent actions for the source `id` that have failed.
+    fn list_failed_actions(&self, id: &str) -> impl Iterator<Item = &'a Action> {
+        let failures = self.inputs.entry.attempts.list_failures();
+        (failures.filter(move |attempt| attempt.source == id)).map(|attempt| &attempt.action)
     }
 
     fn get_selected(&self) -> Option<(Grid<'a>, &'a Source)> {
@@ -190,6 +163,12 @@ impl<'a> Planner<'a> {
 }
 
 impl<'a> Inputs<'a> {
+    /// Whether `action` has just failed, while `selected` is the stream's latest source.
+    fn is_suspended(self, selected: Option<&str>, action: &Action) -> bool {
+        let clock_us = self.sequencer.sources.clock_us;
+        (self.entry.attempts).is_suspended(action.get_source(selected), action, clock_us)
+    }
+
     /// Lists the sources that may be published and stopped last before `time_us`, those that stopped
     /// first after it, and the newest. An encoder that keeps restarting leaves thousands of others.
     fn list_sources_around(self, time_us: i64) -> BTreeMap<&'a str, &'a Source> {
@@ -215,17 +194,19 @@ impl Decision {
         self.track_mask |= 1 << track.0;
         self.actions.push(action);
     }
+}
 
-    fn into_option(self) -> Option<Self> {
-        (!self.actions.is_empty()).then_some(self)
+impl From<Vec<Action>> for Decision {
+    fn from(actions: Vec<Action>) -> Self {
+        Self {
+            actions,
+            track_mask: 0,
+        }
     }
 }
 
 impl From<Action> for Decision {
     fn from(action: Action) -> Self {
-        Self {
-            actions: vec![action],
-            track_mask: 0,
-        }
+        vec![action].into()
     }
 }

@@ -49,18 +49,28 @@ impl Planner<'_> {
                 Some((_, Step::Continue | Step::BeginSegment)) => {}
                 Some((part, Step::StopAtBreak)) if self.awaits_copy(source, &part) => {}
                 Some((part, Step::StopAtBreak)) => {
-                    let recording = tracks[&track].1;
-                    breaks.push_action(track, self.detach_at_break(grid, track, recording, &part));
+                    breaks.push_action(track, self.detach_at_break(grid, track, source, &part));
                 }
                 Some((part, Step::StopAtBoundary)) => {
-                    if self
-                        .inputs
-                        .has_waited(source, part.arrived_at_us, TRACK_DISCOVERY_US)
+                    let action = release_track(grid, track);
+                    if (self.inputs).has_waited(source, part.arrived_at_us, TRACK_DISCOVERY_US)
+                        && !self.is_suspended(&action)
                     {
-                        return Some(release_track(grid, track).into());
+                        return Some(action.into());
                     }
                 }
-                Some((part, step)) => return Some(self.make_room(grid, &part, step).into()),
+                Some((part, step)) => {
+                    let action = self.make_room(grid, &part, step);
+                    if !self.is_suspended(&action) {
+                        return Some(action.into());
+                    }
+                    // The part would hold back every track.
+                    let action = Action::Detach {
+                        track: self.get_track_name(track),
+                        has_discontinuity: true,
+                    };
+                    breaks.push_action(track, action);
+                }
                 None => {
                     let is_resumed = mapped.is_some_and(|(name, _)| {
                         self.resume_track(grid, track, source, name, &mut decision)
@@ -71,7 +81,8 @@ impl Planner<'_> {
                 }
             }
         }
-        (breaks.into_option().or(decision.into_option()))
+        (self.filter_decision(breaks))
+            .or_else(|| self.filter_decision(decision))
             .or_else(|| self.plan_new_period(grid, source, &tracks))
     }
 
@@ -95,10 +106,11 @@ impl Planner<'_> {
         &self,
         grid: Grid,
         track: TrackId,
-        recording: &Recording,
+        source: &Source,
         part: &SourcePart,
     ) -> Action {
         let cursor = &grid.publication.cursors[&track];
+        let recording = &source.tracks[&cursor.source_track];
         let next_msn = get_next_msn(self.stream, track);
         let tolerance_us = get_tolerance_us(grid.get_kind(track));
         let is_at_boundary =
@@ -247,7 +259,8 @@ impl Planner<'_> {
         let passed_us = [
             cursor.map(|cursor| cursor.last.last_sample.time_us),
             recording.published_until_us,
-            Some(earliest_us - 1),
+            Some(earliest_us.max(recording.codec_start_us) - 1),
+            self.find_failed_attachment_us(source, recording),
             (!is_first).then(|| grid.get_boundary(next_msn) - 2 * duration_us),
         ];
         let index = recording.find_index_after(passed_us.into_iter().max().flatten()?);
@@ -266,7 +279,11 @@ impl Planner<'_> {
                 (true, false) => part.start_us + duration_us / 2,
                 (false, _) => part.start_us + part.duration_us().min(duration_us) / 2,
             };
-            let msn = find_msn(grid, time_us, next_msn.saturating_sub(1));
+            // No track can begin a later segment before one has begun the period's first.
+            let msn = match is_first && part.start_us <= publication.start_us {
+                true => next_msn,
+                false => find_msn(grid, time_us, next_msn.saturating_sub(1)),
+            };
             let is_placed = msn >= next_msn || is_first || (is_after_media && !is_follower);
             let is_decodable = part.independent
                 || (continuing == Some((part, true))
@@ -274,6 +291,20 @@ impl Planner<'_> {
                     && msn < get_next_common_msn(self.stream));
             (is_placed && is_decodable).then_some((part, msn.max(next_msn)))
         })
+    }
+
+    /// Returns the start of the newest part of `recording` at which the log has refused to resume.
+    fn find_failed_attachment_us(&self, source: &Source, recording: &Recording) -> Option<i64> {
+        let actions = self.list_failed_actions(&self.state.publication.as_ref()?.source);
+        let times_us = actions.filter_map(|action| match action {
+            Action::Attach {
+                source_track,
+                start_us,
+                ..
+            } => std::ptr::eq(source.tracks.get(source_track)?, recording).then_some(*start_us),
+            _ => None,
+        });
+        times_us.max()
     }
 
     /// Returns the first segment for which a track of `kind` cannot get a gap yet. A video gap waits

@@ -43,6 +43,8 @@ struct Start<'a> {
     /// The decode times of the earliest media, and of the first key frame.
     start_us: i64,
     key_frame_us: i64,
+    /// The duration of the first audio part.
+    audio_duration_us: i64,
     /// The estimated time at which the earliest media began to reach the gateway.
     captured_at_us: i64,
     /// When the first part of any track arrived.
@@ -53,8 +55,9 @@ impl<'a> Planner<'a> {
     /// Plans for a stream without a selected source.
     pub(super) fn plan_first_selection(&self) -> Option<Decision> {
         if self.state.publication.is_none() && !self.state.discontinuity_pending {
-            let mut sources =
-                (self.list_recent_sources()).filter(|(_, source)| source.continues_stream);
+            let mut sources = (self.list_recent_sources()).filter(|(id, source)| {
+                source.continues_stream && !self.has_continuation_failed(id)
+            });
             let action = sources.find_map(|(id, source)| {
                 let rules = self.derive_rules(source);
                 inherit_publication(self.stream, id, source, rules)?;
@@ -91,7 +94,11 @@ impl<'a> Planner<'a> {
             .filter(|start| {
                 let mut others = self.list_recent_sources();
                 !others.any(|(id, other)| {
-                    id != start.id && filter(other) && self.has_more_tracks(other, start.source)
+                    id != start.id
+                        && filter(other)
+                        && self.has_more_tracks(other, start.source)
+                        && (self.is_key_frame_near(other, self.inputs.max_segment_us)
+                            || self.find_source_start(id, other).is_some())
                 })
             });
         let mut start = starts.min_by(compare_starts)?;
@@ -102,12 +109,16 @@ impl<'a> Planner<'a> {
             start = rest;
         }
         // A source whose missing track has returned before the switch loses nothing.
-        if let Some(deselected) = self.state.find_deselected(start.id) {
+        if let Some(deselected) = self.state.find_deselected(start.id)
+            && !self.has_continuation_failed(start.id)
+        {
             let (source, rules) = (start.id.into(), deselected.rules);
             return Some(Action::Continue { source, rules }.into());
         }
         let locked = selected.filter(|(grid, _)| {
-            grid.publication.source != start.id && start.relation == Relation::SameTimeline
+            grid.publication.source != start.id
+                && start.relation == Relation::SameTimeline
+                && self.can_continue(*grid, start.id, start.source)
         });
         if locked.is_some() && self.awaits_rendition(start.source, start.key_frame_us) {
             return None;
@@ -133,7 +144,7 @@ impl<'a> Planner<'a> {
                     Some((_, Step::StopAtBoundary))
                 )
             })?;
-            Some(release_track(grid, *track).into())
+            self.filter_decision(release_track(grid, *track).into())
         });
         release.or_else(|| Some(self.select_source(&start)))
     }
@@ -171,6 +182,7 @@ impl<'a> Planner<'a> {
             && inputs.get_watermark_us(source) < start.arrived_at_us;
         is_forwarded
             && !has_backlog
+            && !self.awaits_language(source)
             && !(self.get_previous_source())
                 .is_some_and(|previous| inputs.awaits_clock_step(previous))
             && (!is_tied
@@ -182,9 +194,11 @@ impl<'a> Planner<'a> {
     fn select_source(&self, start: &Start) -> Decision {
         let (clocks, rules) = (self.inputs.clocks, self.derive_rules(start.source));
         // Audio that starts before the first key frame joins its segment if that has room. Otherwise
-        // the video begins with gaps.
+        // the video begins with gaps. A part belongs to the segment that has its midpoint.
         let duration_us = i64::from(rules.duration_us);
-        let room_us = (self.inputs.max_segment_us - duration_us).max(AUDIO_TOLERANCE_US);
+        let room_us = (self.inputs.max_segment_us - duration_us)
+            .max(AUDIO_TOLERANCE_US)
+            .max(start.audio_duration_us.min(duration_us) / 2);
         let gap_count =
             (start.key_frame_us - start.start_us - room_us + duration_us - 1).max(0) / duration_us;
         let date_us = (clocks.wall_us - (clocks.now_us - start.captured_at_us))
@@ -241,17 +255,20 @@ impl<'a> Planner<'a> {
         if relation == Relation::Standby && is_superseded {
             return None;
         }
-        let targets = map_tracks(self.stream, source, None);
+        let publication = (self.state.publication.as_ref()).filter(|old| old.source == id);
+        let targets = map_tracks(self.stream, source, publication);
         let find_earliest = |kind| {
             let tracks = source.tracks.iter().filter(|(name, recording)| {
                 recording.description.kind == kind
                     && !matches!(targets[name.as_str()], Target::Refused(_))
             });
             let starts = tracks.filter_map(|(name, recording)| {
-                let index = self.find_track_start(id, source, relation, name, recording)?;
+                let track = (name.as_str(), &targets[name.as_str()]);
+                let index = self.find_track_start(id, source, relation, track, recording)?;
                 Some((
                     recording.parts[index].start_us,
                     recording.estimate_start_capture(index),
+                    recording.parts[index].duration_us(),
                     recording.parts[index].arrived_at_us,
                 ))
             });
@@ -261,7 +278,7 @@ impl<'a> Planner<'a> {
             find_earliest(TrackKind::Video),
             find_earliest(TrackKind::Audio),
         );
-        let (key_frame_us, captured_at_us, arrived_at_us) = match video {
+        let (key_frame_us, captured_at_us, _, arrived_at_us) = match video {
             Some(video) => video,
             None if self.expects_key_frame(source, relation) => return None,
             None => audio?,
@@ -275,6 +292,7 @@ impl<'a> Planner<'a> {
             relation,
             start_us,
             key_frame_us,
+            audio_duration_us: audio.map_or(0, |(_, _, duration_us, _)| duration_us),
             captured_at_us: captured_at_us - (key_frame_us - start_us),
             arrived_at_us: audio.map_or(arrived_at_us, |(.., at_us)| at_us.min(arrived_at_us)),
         })
@@ -307,17 +325,23 @@ impl<'a> Planner<'a> {
         id: &str,
         source: &Source,
         relation: Relation,
-        name: &str,
+        (name, target): (&str, &Target),
         recording: &Recording,
     ) -> Option<usize> {
         let publication = self.state.publication.as_ref();
-        let mut passed_us =
-            (recording.published_until_us).max(self.find_copy_published_us(source, name));
+        let failed_starts_us = self.list_failed_actions(id).map(|action| match action {
+            Action::Select { start, .. } => Some(start.start_us),
+            _ => None,
+        });
+        let mut passed_us = (recording.published_until_us)
+            .max(self.find_copy_published_us(source, name))
+            .max(failed_starts_us.flatten().max())
+            .max(Some(recording.codec_start_us - 1));
         if let (Relation::SameTimeline, Some(old)) = (relation, publication) {
-            let cursor = old
-                .cursors
-                .values()
-                .find(|cursor| cursor.source_track == name);
+            let cursor = match target {
+                Target::Existing(track) => old.cursors.get(track),
+                Target::New(_) | Target::Refused(_) => None,
+            };
             let published_us = cursor.map(|cursor| cursor.last.last_sample.time_us);
             passed_us = passed_us
                 .max(published_us)
@@ -349,9 +373,12 @@ impl<'a> Planner<'a> {
 
     /// Whether the source's video is running, so that its audio must not begin a period alone.
     fn expects_key_frame(&self, source: &Source, relation: Relation) -> bool {
-        let videos =
-            (source.tracks.values()).filter(|track| track.description.kind == TrackKind::Video);
-        let newest = videos.filter_map(|track| track.parts.back());
+        let targets = map_tracks(self.stream, source, None);
+        let videos = source.tracks.iter().filter(|(name, track)| {
+            track.description.kind == TrackKind::Video
+                && !matches!(targets[name.as_str()], Target::Refused(_))
+        });
+        let newest = videos.filter_map(|(_, track)| track.parts.back());
         let Some(arrived_at_us) = newest.map(|part| part.arrived_at_us).max() else {
             return false;
         };

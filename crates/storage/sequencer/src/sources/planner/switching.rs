@@ -2,11 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use livetier_timeline::TrackKind;
-
 use super::{Decision, Planner, Target, map_tracks, timing::STUCK_BACKLOG_US};
 use crate::sources::{
-    Action, Source,
+    Action, Source, StreamLimits,
     continuation::{Overlap, find_overlap},
     publication::{FRAME_TOLERANCE_US, Grid, Step},
 };
@@ -23,12 +21,22 @@ impl<'a> Planner<'a> {
         let mut others = self
             .list_recent_sources()
             .filter(|(id, _)| *id != grid.publication.source);
-        let (id, _) = others.find(|(_, other)| {
+        let (id, _) = others.find(|(id, other)| {
             self.continues_better(grid, selected, other)
+                && self.can_continue(grid, id, other)
                 && self.is_interchangeable(selected, other)
                 && !self.has_more_tracks(selected, other)
         })?;
         Some(continue_with(grid, id))
+    }
+
+    /// Whether the attached tracks can stay attached when the interchangeable `source` takes over.
+    pub(super) fn can_continue(&self, grid: Grid, id: &str, source: &Source) -> bool {
+        self.keeps_attached_tracks(grid, source) && !self.has_continuation_failed(id)
+    }
+
+    pub(super) fn has_continuation_failed(&self, id: &str) -> bool {
+        (self.list_failed_actions(id)).any(|action| matches!(action, Action::Continue { .. }))
     }
 
     fn continues_better(&self, grid: Grid, selected: &Source, other: &Source) -> bool {
@@ -125,26 +133,42 @@ impl<'a> Planner<'a> {
         if let Some(decision) = self.plan_selection(&is_successor) {
             return Some(decision);
         }
-        let mut others = self
-            .list_recent_sources()
-            .filter(|(_, other)| is_other(other));
-        let (id, better) = others.find(|(_, other)| self.has_more_tracks(other, selected))?;
-        if self.is_interchangeable(selected, better) {
-            return Some(continue_with(grid, id));
+        let mut better_sources = (self.list_recent_sources())
+            .filter(|(_, other)| is_other(other) && self.has_more_tracks(other, selected));
+        better_sources.find_map(|(id, better)| {
+            if self.is_interchangeable(selected, better) && self.can_continue(grid, id, better) {
+                // Its video may need a key frame of its own, and the stream would wait for that.
+                let is_usable = self.is_copy(better, selected)
+                    || (!better.measure_key_frame_intervals().is_empty()
+                        && self.is_key_frame_near(better, self.inputs.max_segment_us));
+                return (is_usable || !better.has_video()).then(|| continue_with(grid, id));
+            }
+            // Stopping just before the other source's key frame neither repeats nor skips media.
+            (self.is_key_frame_near(better, FRAME_TOLERANCE_US)).then(|| Action::Deselect.into())
+        })
+    }
+
+    /// Whether the next key frame of `source` is expected within `duration_us` of its newest part, and is
+    /// not overdue. Without a measured interval, the stream's segment duration stands for it.
+    pub(super) fn is_key_frame_near(&self, source: &Source, duration_us: i64) -> bool {
+        let Some((_, recording)) = source.find_leading_track().filter(|_| source.has_video())
+        else {
+            return true;
+        };
+        let Some((newest, key_frame_us)) =
+            (recording.parts.back()).zip(recording.iter_key_frames_us().next())
+        else {
+            return false;
+        };
+        let mut intervals_us = source.measure_key_frame_intervals();
+        if intervals_us.is_empty() {
+            let limits = StreamLimits::from(&*self.stream.definition);
+            intervals_us.push(limits.segment_duration_us.into());
         }
-        // Stopping just before the other source's key frame neither repeats nor skips media.
-        let recording = better.find_leading_track()?.1;
-        let mut key_frames = recording.parts.iter().rev().filter(|part| part.independent);
-        let key_frame_us = key_frames.next()?.start_us;
-        let interval_us = key_frames
-            .next()
-            .map_or(grid.publication.rules.duration_us.into(), |part| {
-                key_frame_us - part.start_us
-            });
-        let is_due = recording.parts.back()?.end_us + FRAME_TOLERANCE_US
-            >= key_frame_us + interval_us
-            || recording.description.kind == TrackKind::Audio;
-        is_due.then(|| Action::Deselect.into())
+        intervals_us.into_iter().any(|interval_us| {
+            (-FRAME_TOLERANCE_US..=duration_us)
+                .contains(&(key_frame_us + interval_us - newest.end_us))
+        })
     }
 
     /// Whether `selected` has been silent for so long, or is so far behind, that `successor` should replace it.
@@ -166,7 +190,16 @@ impl<'a> Planner<'a> {
         let is_slow = inputs.get_watermark_us(successor) - inputs.get_watermark_us(selected)
             > append_timeout_us.max(3 * self.stream.definition.target_duration_us() as i64);
         let is_cut_off = inputs.clocks.now_us - selected.appended_at_us > append_timeout_us;
-        silence_us > timeout_us || ((is_slow || is_cut_off) && !inputs.is_reconnecting())
+        // Whatever keeps the selected source's media from being published must not stop the stream.
+        let publication = self.state.publication.as_ref();
+        let published_at_us =
+            (publication.map(|old| old.published_at_us)).max(selected.get_first_arrival_us());
+        let forwarded_at_us =
+            (selected.get_last_arrival_us()).min(Some(inputs.get_watermark_us(selected)));
+        let is_blocked = forwarded_at_us.unwrap_or(0) - published_at_us.unwrap_or(0)
+            > timeout_us.max(2 * self.stream.definition.target_duration_us() as i64);
+        silence_us > timeout_us
+            || ((is_slow || is_cut_off || is_blocked) && !inputs.is_reconnecting())
     }
 
     /// Whether `other` runs beside `source`, and has every track that `source` still delivers, and more.
