@@ -129,7 +129,7 @@ fn end_waits_for_a_backlog_that_one_command_cannot_publish() {
 fn deleted_streams_leave_room_for_a_new_one() {
     let encoder = create_encoder("A", "g1", 0..4000);
     let upload = encoder.list_uploads(ORIGIN_US).remove(0);
-    let definition = run_encoders(&[encoder.clone()], 4)
+    let definition = run_encoders(std::slice::from_ref(&encoder), 4)
         .get_stream()
         .definition
         .clone();
