@@ -344,6 +344,8 @@ enum Rollback {
     MarkedBeforeStart,
     /// Only one marker file shows it, which is created after the recovery.
     MarkedAfterStart,
+    /// Nothing shows it, and no cache shows that there was none.
+    Unreported,
 }
 
 /// Returns the first status other than 503 that the edge gives for `path`, and the body.
@@ -461,7 +463,8 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         Rollback::Restore
         | Rollback::RestoreWithRebootAndNewCaches
         | Rollback::MarkedBeforeStart
-        | Rollback::MarkedAfterStart => &["shield-1", "edge-1"],
+        | Rollback::MarkedAfterStart
+        | Rollback::Unreported => &["shield-1", "edge-1"],
         Rollback::RestoreWithRebootAndNewShield | Rollback::RestoreWithRebootAndLateShield => {
             &["shield-1"]
         }
@@ -481,9 +484,6 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
             response.error_for_status().unwrap();
         }
     }
-    for name in restarted_caches {
-        origins.start_node(name).unwrap();
-    }
     if rollback == Rollback::ForcedRecovery {
         for name in NAMES {
             wait_until("the loss is reported", async || {
@@ -497,6 +497,17 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         origins.update_epoch(NAMES[0]).await;
         assert_eq!(origins.epoch, previous_epoch);
         fs::write(get_marker_path(&origins, NAMES[0]), "").unwrap();
+    }
+    // Caches that confirm nothing would cause a new epoch too.
+    if restarted_caches.contains(&"edge-1") {
+        wait_until("the origins have recovered", async || {
+            origins.update_epoch(NAMES[0]).await;
+            (origins.epoch == previous_epoch) == (rollback == Rollback::Unreported)
+        })
+        .await;
+    }
+    for name in restarted_caches {
+        origins.start_node(name).unwrap();
     }
     wait_until("the markers are removed", async || {
         !NAMES
@@ -573,6 +584,11 @@ async fn restore_that_the_operator_marks_before_the_start_changes_the_playlist_u
 #[tokio::test]
 async fn restore_that_the_operator_marks_after_the_start_changes_the_playlist_urls() {
     assert_no_uri_is_reused(Rollback::MarkedAfterStart).await;
+}
+
+#[tokio::test]
+async fn restore_that_nothing_shows_changes_the_playlist_urls() {
+    assert_no_uri_is_reused(Rollback::Unreported).await;
 }
 
 #[tokio::test]

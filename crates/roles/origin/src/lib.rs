@@ -5,6 +5,7 @@
 
 mod allocator;
 mod clock;
+mod confirmation;
 mod encoders;
 mod host;
 mod ingest;
@@ -24,6 +25,7 @@ use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use clock::SharedClock;
+use confirmation::RefusedProbes;
 use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
@@ -93,6 +95,7 @@ struct Origin {
     encoders: EncoderMonitor,
     clock: SharedClock,
     planner: PlannerQueue,
+    refused_probes: RefusedProbes,
 }
 
 impl Origin {
@@ -142,6 +145,7 @@ impl Origin {
             encoders: EncoderMonitor::default(),
             clock: SharedClock::start(),
             planner: PlannerQueue::default(),
+            refused_probes: RefusedProbes::default(),
             context,
             host,
         };

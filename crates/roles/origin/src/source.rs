@@ -191,14 +191,17 @@ impl Source for OriginSource {
             sequence = applied.cursor.sequence,
             "a cache has records that the origins have lost, so each live stream gets a new epoch"
         );
-        let origin = self.origin.clone();
-        self.main_runtime.spawn(async move {
-            let renewal = origin
-                .log
-                .commit_operation(Operation::RenewTimeline(cluster));
-            origin.log.run_with_quorum_timeout(renewal).await
-        });
+        let renewal = Operation::RenewTimeline(cluster);
+        (self.main_runtime).spawn(self.origin.clone().commit_for_probe(renewal));
         Err(ProbeError::LostRecords)
+    }
+
+    fn review_answer(&self, commit: Commit, applied: Option<AppliedPrefix>) -> Commit {
+        let (answer, operation) = self.origin.review_probe(commit, applied);
+        if let Some(operation) = operation {
+            (self.main_runtime).spawn(self.origin.clone().commit_for_probe(operation));
+        }
+        answer
     }
 
     async fn fetch_part(

@@ -372,6 +372,13 @@ impl Source for Shield {
         Err(ProbeError::LostRecords)
     }
 
+    fn review_answer(&self, commit: Commit, applied: Option<AppliedPrefix>) -> Commit {
+        if let (Err(_), Some(applied)) = (commit, applied) {
+            self.relay.record_caller_prefix(applied);
+        }
+        commit
+    }
+
     async fn fetch_part(
         &self,
         caller: &Caller,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use livetier_timeline::{
-    DefinitionError, Epoch, Part, PartKey, Position, SteeringUpdate, StreamDefinition,
+    DefinitionError, Epoch, Incarnation, Part, PartKey, Position, SteeringUpdate, StreamDefinition,
     TrackDefinition,
 };
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,11 @@ pub enum Command {
         stream: String,
         request: Box<EventRequest>,
     },
+    /// A cache that has run since before `incarnation` began has no record that the origins lack.
+    /// See [`crate::Sequencer::get_unconfirmed_incarnation`].
+    ConfirmIncarnation {
+        incarnation: Incarnation,
+    },
 }
 
 impl Command {
@@ -138,9 +143,11 @@ impl Command {
             | Self::RecordDeletionTime { stream, .. }
             | Self::InsertGaps { stream, .. } => Some(stream),
             Self::PutText { upload, .. } => upload.is_direct().then_some(&upload.stream),
-            Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } | Self::Source(_) => {
-                None
-            }
+            Self::ConfirmIncarnation { .. }
+            | Self::Steer { .. }
+            | Self::ReportFullDisks
+            | Self::Tick { .. }
+            | Self::Source(_) => None,
         }
     }
 }

@@ -31,7 +31,8 @@ pub use events::{EventRequest, parse_scte35};
 pub use gaps::is_in_final_gap;
 pub use identity::Precondition;
 use livetier_timeline::{
-    Epoch, PackedPages, Record, Stream, StreamDefinition, Timeline, TrackId, validate_name,
+    Epoch, Incarnation, PackedPages, Record, Stream, StreamDefinition, Timeline, TrackId,
+    validate_name,
 };
 use names::NameTable;
 pub use parts::{MAX_MSN, get_next_position};
@@ -69,6 +70,8 @@ pub struct Sequencer {
     /// Changes at each recovery, which may have lost the first commit of a stream's creation.
     #[serde(default)]
     epoch_salt: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unconfirmed_incarnation: Option<Incarnation>,
     #[serde(default, skip_serializing_if = "text::TextTable::is_empty")]
     text: text::TextTable,
     #[serde(default = "RuleVersion::get_unstated")]
@@ -242,6 +245,9 @@ impl Sequencer {
             } => self.put_text(upload, *received_at_us, records),
             Command::ExtendWindow { stream, window_s } => {
                 self.edit_stream(stream, records)?.extend_window(*window_s)
+            }
+            Command::ConfirmIncarnation { incarnation } => {
+                Ok(self.confirm_incarnation(*incarnation))
             }
             Command::ReportFullDisks => {
                 self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;

@@ -2,7 +2,7 @@
 
 use livetier_timeline::{Checksum, Epoch, Incarnation, IncarnationStart, TrackId};
 
-use crate::Sequencer;
+use crate::{Outcome, RuleVersion, Sequencer};
 
 /// Returns a 64-bit hash of `value` and `seed`. Stored logs depend on it, so it never changes.
 pub fn derive_identifier(value: u64, seed: u64) -> u64 {
@@ -23,6 +23,20 @@ impl Sequencer {
         self.sources.record_recovery();
         self.epoch_salt = id.0;
         self.timeline.begin_incarnation(id, previous_cluster);
+        let has_live_stream = self.timeline.streams().any(|stream| !stream.ended);
+        self.unconfirmed_incarnation =
+            (has_live_stream && self.rule_version >= RuleVersion::V4).then_some(id);
+    }
+
+    /// Returns the latest incarnation while nothing shows whether records were lost before it. The
+    /// playlists of its live streams could then list a lost part's number with other media.
+    pub fn get_unconfirmed_incarnation(&self) -> Option<Incarnation> {
+        self.unconfirmed_incarnation
+    }
+
+    pub(crate) fn confirm_incarnation(&mut self, incarnation: Incarnation) -> Outcome {
+        let confirmed = (self.unconfirmed_incarnation).take_if(|id| *id == incarnation);
+        confirmed.map_or(Outcome::Unchanged, |_| Outcome::Applied)
     }
 
     /// Cancels the names of one track's files from `start` on, which a lost history may have used too.
@@ -44,6 +58,7 @@ impl Sequencer {
         self.sources.record_recovery();
         self.epoch_salt = seed;
         self.timeline.clear_forks();
+        self.unconfirmed_incarnation = None;
         let live_streams = self.timeline.streams().filter(|stream| !stream.ended);
         for previous in Vec::from_iter(live_streams.map(|stream| stream.epoch)) {
             let epoch = self.find_unused_epoch(derive_identifier(previous.0, seed));

@@ -2,7 +2,10 @@
 //!
 //! The lock order is `timeline`, `cache`, then a fill.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use bytes::Bytes;
 use livetier_timeline::{Epoch, PartKey, PartLookup, Timeline, TrackId};
@@ -25,6 +28,10 @@ pub struct Shared {
     pub(crate) newest_key: Mutex<Option<PartKey>>,
     /// With the cluster that lacks it.
     lost_prefix: Mutex<Option<(ClusterId, AppliedPrefix)>>,
+    /// See [`Self::record_caller_prefix`].
+    caller_prefix: Mutex<Option<AppliedPrefix>>,
+    /// The timeline has included the cursor of a probe's answer since the start.
+    pub(crate) is_confirmed: AtomicBool,
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
     pub(crate) metrics: Metrics,
@@ -50,6 +57,8 @@ impl Shared {
             timeline: RwLock::default(),
             newest_key: Mutex::default(),
             lost_prefix: Mutex::default(),
+            caller_prefix: Mutex::default(),
+            is_confirmed: AtomicBool::default(),
             backlog: Backlog::default(),
             cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
             metrics,
@@ -71,8 +80,23 @@ impl Shared {
         *self.lost_prefix.lock() = Some((cluster, applied));
     }
 
+    /// Until this node is confirmed itself, its probes state the longest confirmed prefix of a caller.
+    /// So an edge that has kept running shows the origins what they had, although the shields restarted.
+    pub fn record_caller_prefix(&self, applied: AppliedPrefix) {
+        let mut longest = self.caller_prefix.lock();
+        if !applied.is_unconfirmed
+            && longest.is_none_or(|other| other.cursor.sequence <= applied.cursor.sequence)
+        {
+            *longest = Some(applied);
+        }
+    }
+
     /// Returns the value of [`livetier_wire::Probe::applied`].
     pub(crate) fn get_applied_prefix(&self) -> Option<AppliedPrefix> {
+        let is_unconfirmed = !self.is_confirmed.load(Ordering::Relaxed);
+        if is_unconfirmed && let Some(prefix) = *self.caller_prefix.lock() {
+            return Some(prefix);
+        }
         let lost_prefix = *self.lost_prefix.lock();
         self.read_timeline(|cluster, timeline| {
             let find_checksum = |key| match timeline.find_part(key)? {
@@ -85,6 +109,7 @@ impl Shared {
                 .unwrap_or(AppliedPrefix {
                     cursor: Cursor { cluster, sequence },
                     newest_part: self.newest_key.lock().and_then(find_checksum),
+                    is_unconfirmed,
                 })
         })
     }

@@ -18,8 +18,9 @@ use livetier_timeline::{
     TrackDefinition, TrackKind,
 };
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
-    HistoryRequest, PartBody, Priority, ProbeError, Server, Source, Tier, wait_for_record,
+    AppliedPrefix, Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError,
+    FetchRequest, HistoryRequest, PartBody, Priority, ProbeError, Server, Source, Tier,
+    wait_for_record,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -41,6 +42,7 @@ pub struct ScriptedUpstream {
     scripts: Mutex<HashMap<PartKey, VecDeque<Result<ScriptedChunks, FetchError>>>>,
     fetches: Mutex<Vec<FetchRequest>>,
     probe_mode: watch::Sender<ProbeMode>,
+    probed_prefix: Mutex<Option<AppliedPrefix>>,
     is_history_held: watch::Sender<bool>,
     reports_loss: AtomicBool,
     /// Cancelled while the upstream is stopped.
@@ -83,6 +85,7 @@ impl ScriptedUpstream {
             parts: Mutex::default(),
             scripts: Mutex::default(),
             fetches: Mutex::default(),
+            probed_prefix: Mutex::default(),
             probe_mode: watch::Sender::new(ProbeMode::Answer),
             is_history_held: watch::Sender::new(false),
             reports_loss: AtomicBool::new(false),
@@ -245,6 +248,11 @@ impl ScriptedUpstream {
         self.probe_mode.send_replace(mode);
     }
 
+    /// Returns the prefix that the latest probe has stated.
+    pub fn get_probed_prefix(&self) -> Option<AppliedPrefix> {
+        *self.probed_prefix.lock()
+    }
+
     /// While set, requests for history get no answer.
     pub fn set_history_held(&self, is_held: bool) {
         self.is_history_held.send_replace(is_held);
@@ -305,6 +313,11 @@ impl Source for ScriptedUpstream {
             }))
             .ok_or(ProbeError::NoLeader),
         }
+    }
+
+    fn review_answer(&self, commit: Commit, applied: Option<AppliedPrefix>) -> Commit {
+        *self.probed_prefix.lock() = applied;
+        commit
     }
 
     async fn load_history(&self, _: HistoryRequest) {

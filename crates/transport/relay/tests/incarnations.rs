@@ -95,6 +95,7 @@ fn records_beyond_a_fork_are_lost() {
         let applied = AppliedPrefix {
             cursor,
             newest_part: None,
+            is_unconfirmed: false,
         };
         assert_eq!(has_lost_records(&upstream, applied), expected);
     }
@@ -106,6 +107,7 @@ fn part_of_an_abandoned_branch_is_lost_while_its_epoch_is_live() {
     let create_prefix = |index, bytes: &[u8]| AppliedPrefix {
         cursor: read_cursor(&abandoned),
         newest_part: Some((PartKey { index, ..key }, Checksum::compute(bytes))),
+        is_unconfirmed: false,
     };
     assert!(!has_lost_records(&current, create_prefix(11, &[11])));
     assert!(has_lost_records(&current, create_prefix(11, b"other")));
@@ -115,4 +117,32 @@ fn part_of_an_abandoned_branch_is_lost_while_its_epoch_is_live() {
         .apply_command(Command::EndStream { stream })
         .unwrap();
     assert!(!has_lost_records(&current, create_prefix(12, b"other")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_shield_states_the_prefix_of_a_running_edge_until_it_is_confirmed() {
+    let (upstream, _) = create_upstream(1);
+    upstream.set_probe_mode(ProbeMode::Fail(ProbeError::NoLeader));
+    let upstreams = [upstream.clone()];
+    let (relay, _events) = Relay::start(build_relay_options(RelayRole::Shield, &upstreams));
+    let wait_for_prefix = async |sequence, is_unconfirmed| {
+        wait_until("a probe states the prefix", || {
+            upstream.get_probed_prefix().is_some_and(|prefix| {
+                (prefix.cursor.sequence, prefix.is_unconfirmed) == (sequence, is_unconfirmed)
+            })
+        })
+        .await
+    };
+    let cursor = read_cursor(&upstream);
+    wait_for_prefix(cursor.sequence, true).await;
+    for (sequence, is_unconfirmed) in [(5, false), (4, false), (6, true)] {
+        relay.record_caller_prefix(AppliedPrefix {
+            cursor: Cursor { sequence, ..cursor },
+            newest_part: None,
+            is_unconfirmed,
+        });
+    }
+    wait_for_prefix(5, false).await;
+    upstream.set_probe_mode(ProbeMode::Answer);
+    wait_for_prefix(cursor.sequence, false).await;
 }

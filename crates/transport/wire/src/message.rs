@@ -26,6 +26,10 @@ pub struct AppliedPrefix {
     pub cursor: Cursor,
     /// Tells the prefix from one of the same length that was committed after a restore.
     pub newest_part: Option<(PartKey, Checksum)>,
+    /// No probe of the cache has succeeded since its start, so it may have these records from a
+    /// restored origin. They can then show a loss, but not that there was none.
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub is_unconfirmed: bool,
 }
 
 impl AppliedPrefix {

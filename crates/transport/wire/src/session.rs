@@ -208,6 +208,8 @@ impl<S: Source> Session<S> {
                 .source
                 .report_lost_records(committed.cluster, applied)
                 .and(commit);
+        } else {
+            commit = self.server.source.review_answer(commit, probe.applied);
         }
         if let Ok(cursor) = commit {
             self.answered_cursor.send_if_modified(|answered| {

@@ -45,6 +45,11 @@ pub trait Source: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Returns the answer to a probe that has shown no loss, whose caller had `applied` records.
+    fn review_answer(&self, commit: Commit, _applied: Option<AppliedPrefix>) -> Commit {
+        commit
+    }
+
     /// Supplies parts, after waiting for as long as the first is not committed: see [`wait_for_record`].
     fn fetch_part(
         &self,

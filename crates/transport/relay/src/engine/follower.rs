@@ -4,7 +4,7 @@
 //! a cluster, only a higher sequence is accepted. The cluster changes only on the evidence of a
 //! probe, which a cluster without a quorum cannot answer.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use livetier_timeline::{ApplyError, Epoch, Record, Timeline};
 use livetier_wire::{ClusterId, Cursor, Selection};
@@ -110,6 +110,7 @@ impl Follower {
                 replace_if_newer(&mut self.direct_confirmation, answer);
             }
             if replace_if_newer(&mut self.confirmation, answer) {
+                (environment.shared.is_confirmed).store(true, Ordering::Relaxed);
                 environment.emit_event(Event::Confirmed(answer));
             }
         }

@@ -3,6 +3,7 @@
 //! No media path may ever name two bodies. An event that loses nothing must also keep the epoch, and
 //! so every playlist URL, and each acknowledged part under the path that its `Location` stated.
 
+mod confirmations;
 mod positions;
 mod reclamation;
 mod tails;
