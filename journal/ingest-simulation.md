@@ -147,8 +147,6 @@ The simulation exempts what no implementation can decide:
 
 - Without run names, the [sequences that cannot be told apart](../docs/encoders.md). Only the uploads that the checker proves to be such a sequence are exempt: the seed runs again without them, and must then pass. A lost sample is never exempt.
 - Two encoders on one gateway whose arrivals equal a restart with late requests, because no punctual uploads show an overlap. The second is published from its start. The first must have begun first, or have been published before the second had a section.
-- Frames without a key frame after an operator's `discontinuity` has closed the segments of an idle encoder.
-- A rendition's media inside a segment that it has ended at a hole, and that another rendition has continued.
 - Media that expires while a gateway is cut off for most of the window, and a fragment whose gateway crashes while it waits for a section.
 - With a random planner, the order of the sources of one run without a name, which two gateways or a lost disk make. They equal two encoders with one test pattern.
 - With a random planner, the order of two sources into which a reused name has divided one run. They equal a restart with a clock that was set back.

@@ -196,6 +196,9 @@ impl Forwarder {
             source.refusals = (status.tracks.iter())
                 .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
                 .collect();
+            source.gaps_us = (status.tracks.iter())
+                .filter_map(|(name, track)| Some((name.clone(), track.gap_us.clone()?)))
+                .collect();
         }
         if let CallKind::Upload { track } = &call.kind
             && let Some((_, uploader)) = source.tracks.get_mut(track)

@@ -526,6 +526,9 @@ impl Binding {
     /// Returns why the latest fragment is only recorded.
     fn check_publication(&self, has_run_name: bool, sources: &Sources) -> Result<(), Failure> {
         sources.check_track(&self.source, &self.track)?;
+        if let Some((last_us, _)) = self.latest_us {
+            sources.check_gap(&self.source, &self.track, last_us)?;
+        }
         (self.latest_us.filter(|_| has_run_name)).map_or(Ok(()), |(_, end_us)| {
             sources.check_progress(&self.source, &self.track, end_us)
         })

@@ -1,6 +1,6 @@
 //! The encoder runs that have sent media to a stream, and their spooled fragments.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, ops::Range};
 
 use livetier_cmaf::MAX_FRAGMENT_BYTES;
 use livetier_sequencer::sources::{SourceState, format_derived_prefix};
@@ -51,6 +51,8 @@ pub(crate) struct Source {
     pub boundary_us: Option<i64>,
     /// Why the stream cannot take a track.
     pub refusals: BTreeMap<String, String>,
+    /// The decode times of each track's latest gaps in the stream.
+    pub gaps_us: BTreeMap<String, Range<i64>>,
 }
 
 impl Sources {
@@ -165,6 +167,19 @@ impl Sources {
                 "the stream has ended, so the media is only recorded; delete the stream and restart the encoder, or use another name",
             )),
             (_, Some(refusal)) => Err(FailureReason::Incompatible.with_message(refusal)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the stream has a gap in the place of the track's sample at `time_us`.
+    pub fn check_gap(&self, source: &str, track: &str, time_us: i64) -> Result<(), Failure> {
+        match (self.sources.get(source)).and_then(|source| source.gaps_us.get(track)) {
+            Some(gap_us) if gap_us.contains(&time_us) => {
+                Err(FailureReason::TimePassed.with_message(format!(
+                    "the stream has continued without track {track:?} from decode time {} to {} µs, so its media for that time is only recorded; send all tracks together",
+                    gap_us.start, gap_us.end
+                )))
+            }
             _ => Ok(()),
         }
     }

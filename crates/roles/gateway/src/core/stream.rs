@@ -109,8 +109,8 @@ impl Stream {
             clock_write_at_us: i64::MIN,
             lookup_at_us: i64::MIN,
         };
-        // The previous process may have ended without its last heartbeat.
-        stream.forwarder.is_registered = stored_clock.time_us > 0;
+        // The previous process may have ended without its last heartbeat, or be of a release without any.
+        stream.forwarder.is_registered = stored_clock.time_us > 0 || latest_us > 0;
         let corrupt_count = corrupt_count + unusable_count;
         if corrupt_count > 0 {
             let message = format!("the fragments of {corrupt_count} corrupt spool files are lost");

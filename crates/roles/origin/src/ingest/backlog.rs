@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use livetier_node::Role;
 use livetier_sequencer::{
     Command,
     sources::{Backlog, GatewayReport, SourceCommand},
@@ -59,16 +60,32 @@ fn find_backlog(
         |report: &GatewayReport| report.received_at_us.max(requested_at_us) < silent_before_us;
     let is_awaited = |report: &GatewayReport| !(is_forced && is_silent(report));
     let backlog = sequencer.find_backlog_among(stream, requested_at_us, is_awaited, !is_forced);
+    let config = origin.context.config();
+    let mut gateways = config.nodes_with_role(Role::Gateway);
+    let unreported = gateways.find(|node| sequencer.awaits_first_report(stream, &node.name));
+    if let Some(node) = unreported.filter(|_| !is_forced) {
+        return match requested_at_us < silent_before_us {
+            true => Err(describe_silence(&node.name)),
+            false => Ok(Some(Backlog {
+                gateway: Some(node.name.clone()),
+                progress: 0,
+            })),
+        };
+    }
     let gateway = backlog
         .as_ref()
         .and_then(|backlog| backlog.gateway.as_deref());
     match (sequencer.list_backlogs(stream)).find(|(name, _)| Some(*name) == gateway) {
-        Some((name, report)) if is_silent(report) => Err(IngestError::Backlog(format!(
-            "{name} may have spooled media and does not report; once that gateway is stopped, \
-             add ?force=true to end the stream without that media"
-        ))),
+        Some((name, report)) if is_silent(report) => Err(describe_silence(name)),
         _ => Ok(backlog),
     }
+}
+
+fn describe_silence(gateway: &str) -> IngestError {
+    IngestError::Backlog(format!(
+        "{gateway} may have spooled media and does not report; once that gateway is stopped, \
+         add ?force=true to end the stream without that media"
+    ))
 }
 
 /// Returns the command that gives the later commands of its request their cluster time.

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use livetier_timeline::{Record, Segment, StreamDefinition, TrackDefinition, TrackId};
+use livetier_timeline::{Record, Segment, Stream, StreamDefinition, TrackDefinition, TrackId};
 
 use super::{
     Action, PeriodStart, SegmentRules, Source, StreamLimits,
@@ -82,6 +82,10 @@ impl<'a> StreamEditor<'a> {
                 let track = self.find_track(track)?;
                 let mut publisher = self.get_publisher(candidates.sources)?;
                 publisher.attach_track(track, source_track, *start_us, *msn)?;
+            }
+            Action::Rejoin { track, start_us } => {
+                let track = self.find_track(track)?;
+                (self.get_publisher(candidates.sources)?).rejoin_track(track, *start_us)?;
             }
             Action::Detach {
                 track,
@@ -225,11 +229,13 @@ impl<'a> StreamEditor<'a> {
     ) -> Result<(), Rejection> {
         validate_rules(rules)?;
         let source = candidates.get_source(id)?;
+        let stopped = (self.state.find_deselected(id))
+            .or_else(|| (self.state).find_interrupted(self.stream(), id, self.rule_version));
         let publication = match self.get_publication() {
-            None if let Some(deselected) = self.state.find_deselected(id) => Some(Publication {
+            None if let Some(stopped) = stopped => Some(Publication {
                 is_active: true,
                 rules,
-                ..deselected.clone()
+                ..stopped.clone()
             }),
             Some(current) => (candidates.sources.get(&current.source))
                 .filter(|selected| continuation::find_overlap(selected, source).is_some())
@@ -266,9 +272,45 @@ impl StreamState {
                 && self.lease.writer == Some(format_writer(id))
         })
     }
+
+    /// Returns the publication of the source `id`, if a requested discontinuity has closed its segments,
+    /// and no direct writer has followed.
+    pub(super) fn find_interrupted(
+        &self,
+        stream: &Stream,
+        id: &str,
+        rule_version: RuleVersion,
+    ) -> Option<&Publication> {
+        (self.publication.as_ref()).filter(|publication| {
+            rule_version >= RuleVersion::V4
+                && !publication.is_active
+                && publication.source == id
+                && self.lease.writer.is_none()
+                && publication.part_count == count_parts(stream, u64::MAX)
+        })
+    }
 }
 
 impl Publisher<'_, '_> {
+    fn rejoin_track(&mut self, track: TrackId, start_us: i64) -> Result<(), Rejection> {
+        let grid = self.get_grid();
+        let find_part = || {
+            let source_track = &grid.publication.cursors.get(&track)?.source_track;
+            let recording = self.source.tracks.get(source_track)?;
+            let part = recording
+                .parts
+                .get(recording.find_index_after(start_us.checked_sub(1)?))?;
+            let is_valid = part.start_us == start_us
+                && Some(start_us) > recording.published_until_us
+                && grid.can_rejoin(track, part);
+            is_valid.then(|| (source_track.clone(), *part))
+        };
+        let (source_track, part) =
+            find_part().ok_or_else(|| reject("no key frame at start_us fits the open segment"))?;
+        self.insert_discontinuity(track);
+        self.publish_part(track, source_track, part, None)
+    }
+
     fn attach_track(
         &mut self,
         track: TrackId,

@@ -95,7 +95,9 @@ impl Attempt {
             }
             Action::Select { .. } | Action::Continue { .. } => "select the run".into(),
             Action::Deselect => "leave the run".into(),
-            Action::Attach { track, .. } => format!("resume track {track:?}"),
+            Action::Attach { track, .. } | Action::Rejoin { track, .. } => {
+                format!("resume track {track:?}")
+            }
             Action::Detach { track, .. } => format!("stop track {track:?}"),
             Action::InsertGaps { track, .. } | Action::AppendGap { track, .. } => {
                 format!("declare a gap in track {track:?}")

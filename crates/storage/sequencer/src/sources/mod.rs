@@ -173,10 +173,12 @@ impl Sequencer {
             let append = request.tracks.iter().find(|append| append.track == *name);
             let pending_from_us = append.and_then(|append| append.pending_from_us);
             let mut status = recording.get_status(pending_from_us, request.include_sections);
-            if let Some(Target::Refused(cause)) =
-                targets.as_mut().and_then(|map| map.remove(&**name))
-            {
-                status.refusal = Some(cause);
+            match targets.as_mut().and_then(|map| map.remove(&**name)) {
+                Some(Target::Refused(cause)) => status.refusal = Some(cause),
+                Some(Target::Existing(track)) => {
+                    status.gap_us = grid.and_then(|grid| grid.find_latest_gap_us(track));
+                }
+                Some(Target::New(_)) | None => {}
             }
             (name.clone(), status)
         });

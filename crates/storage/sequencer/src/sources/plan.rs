@@ -73,7 +73,7 @@ pub enum Action {
     },
     /// Replaces the selected source by an interchangeable one, within the period. Without a selected
     /// source, `source` continues what its run has published through the parts API, or what it had
-    /// published before [`Self::Deselect`].
+    /// published before [`Self::Deselect`] or a requested discontinuity.
     Continue {
         source: String,
         rules: SegmentRules,
@@ -87,6 +87,12 @@ pub enum Action {
         source_track: String,
         start_us: i64,
         msn: u64,
+    },
+    /// Continues the open segment of the attached `track` after a hole, with its key frame at `start_us`.
+    /// The first segment that no track has begun starts a period. Needs [`crate::RuleVersion::V4`].
+    Rejoin {
+        track: String,
+        start_us: i64,
     },
     /// Closes the track's segment and stops the track, until the next [`Self::Attach`].
     Detach {
@@ -151,4 +157,8 @@ pub struct SegmentRules {
     /// changed in between.
     #[serde(default)]
     pub aligns_renditions: bool,
+    /// A segment that began without a key frame ends at the first one that all renditions have. Needs
+    /// [`crate::RuleVersion::V4`].
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub ends_split_segments: bool,
 }

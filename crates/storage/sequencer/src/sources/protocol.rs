@@ -210,6 +210,9 @@ pub struct TrackStatus {
     pub description: TrackDefinition,
     /// Why the stream cannot take this track.
     pub refusal: Option<String>,
+    /// The decode times of the latest gaps in the stream's track, while this source is selected. Media
+    /// within them is only recorded.
+    pub gap_us: Option<Range<i64>>,
 }
 
 /// Returns the start of the identifiers that gateways derive from `source`. It leaves room for a hash.

@@ -2,7 +2,7 @@
 //!
 //! The state machine and the planner both read this, so stored logs depend on it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use livetier_timeline::{Segment, Stream, TrackId, TrackKind};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ pub(super) const FRAME_TOLERANCE_US: i64 = 50_000;
 pub(super) const MAX_DROPPED_FRAMES_US: i64 = 1_000_000;
 /// An audio segment is closed early only this close to the expected boundary.
 const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
+const MAX_SEARCHED_SEGMENTS: usize = 64;
 
 /// The latest selection of a source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +152,26 @@ impl<'a> Grid<'a> {
         })
     }
 
+    /// Returns the decode times of the latest consecutive gaps among the recent segments of `track`,
+    /// without those that the adjoining segments have.
+    pub fn find_latest_gap_us(&self, track: TrackId) -> Option<Range<i64>> {
+        let segments = self.stream.tracks[usize::from(track)].segments().iter();
+        let recent = (segments.rev().take(MAX_SEARCHED_SEGMENTS))
+            .take_while(|segment| segment.header.msn >= self.publication.first_msn);
+        let (mut start_us, mut end_us) = (None, i64::MAX);
+        for segment in recent {
+            let first_us = get_start_us(segment)?;
+            let last_us = first_us.saturating_add(segment.duration_us.into());
+            match (segment.is_gap(), start_us) {
+                (false, None) => end_us = first_us,
+                (false, Some(time_us)) => return Some(last_us.max(time_us)..end_us),
+                (true, None) => (start_us, end_us) = (Some(first_us), end_us.min(last_us)),
+                (true, Some(_)) => start_us = Some(first_us),
+            }
+        }
+        Some(start_us?..end_us)
+    }
+
     /// Whether `part` exceeds the part target by more than rounding or one long frame.
     pub fn is_too_long(&self, part: &SourcePart) -> bool {
         let part_target_us = self.stream.definition.part_target_us() as i64;
@@ -205,13 +226,18 @@ impl<'a> Grid<'a> {
     }
 
     /// Whether the open segment, which starts at `start_us`, has no room for another key frame
-    /// interval after `part`. An encoder may restart that interval at a scene cut.
+    /// interval after `part`, or is the rest of a split one. An encoder may restart that interval at a
+    /// scene cut.
     fn is_last_fitting_key_frame(&self, track: TrackId, start_us: i64, part: &SourcePart) -> bool {
         if !self.publication.rules.follows_scene_cuts
             || self.get_kind(track) != TrackKind::Video
             || !part.independent
         {
             return false;
+        }
+        let open = self.stream.tracks[usize::from(track)].get_open_segment();
+        if self.publication.rules.ends_split_segments && !open.is_some_and(starts_with_key_frame) {
+            return true;
         }
         let segments = self.stream.tracks[usize::from(track)]
             .segments()
@@ -272,6 +298,22 @@ impl<'a> Grid<'a> {
             !newest.is_gap()
                 && msn > self.publication.first_msn
                 && others.all(|other| other.header.discontinuity_sequence == sequence)
+        })
+    }
+
+    /// Whether `part` can follow a hole in the open segment of the attached `track`.
+    pub fn can_rejoin(&self, track: TrackId, part: &SourcePart) -> bool {
+        let cursor = (self.publication.cursors.get(&track)).filter(|cursor| cursor.is_attached);
+        let open = self.stream.tracks[usize::from(track)].get_open_segment();
+        let max_duration_us = self.stream.definition.max_segment_duration_us() as i64;
+        cursor.zip(open).is_some_and(|(cursor, open)| {
+            part.independent
+                && part.section == cursor.last.section
+                && part.start_us > cursor.last.last_sample.time_us
+                && !self.is_too_long(part)
+                && open.parts.len() < crate::parts::MAX_PARTS_PER_SEGMENT as usize
+                && get_start_us(open)
+                    .is_some_and(|start_us| part.end_us - start_us <= max_duration_us)
         })
     }
 

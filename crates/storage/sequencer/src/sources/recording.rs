@@ -298,6 +298,7 @@ impl Recording {
             section: section.filter(|_| has_section).cloned(),
             description: self.description.clone(),
             refusal: None,
+            gap_us: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use livetier_timeline::Record;
 
 use super::{SourceSettings, SourceTable};
-use crate::Sequencer;
+use crate::{RuleVersion, Sequencer};
 
 /// A recording outlives the window by this time, which covers the resolution of the clock.
 const RETENTION_MARGIN_MS: u64 = 2000;
@@ -18,6 +18,27 @@ impl Sequencer {
             stream.definition.window_us() / 1000
         });
         window_ms + RETENTION_MARGIN_MS
+    }
+
+    /// Whether a release before 0.3 of `gateway` has written `stream`, and may have left media in its
+    /// spool, since no report of it has followed. Those releases used the parts API, with the writer name
+    /// `GATEWAY.HASH.PERIOD`.
+    pub fn awaits_first_report(&self, stream: &str, gateway: &str) -> bool {
+        let Some(current) = (self.timeline.find_stream(stream)).filter(|current| !current.ended)
+        else {
+            return false;
+        };
+        let state = &self.streams[&current.epoch];
+        let is_writer = [16, 32].into_iter().any(|length| {
+            let writer = state.lease.writer.as_deref().unwrap_or_default();
+            let suffix = writer.strip_prefix(&format!("{gateway:.length$}."));
+            let hash = suffix.and_then(|suffix| Some(suffix.split_once('.')?.0));
+            hash.is_some_and(|hash| hash.len() == 8 && u32::from_str_radix(hash, 16).is_ok())
+        });
+        let retention_ms = self.get_retention_ms(stream, SourceSettings::default());
+        is_writer
+            && self.clock_ms - state.updated_at_ms < retention_ms.max(MIN_REPORT_RETENTION_MS)
+            && self.list_backlogs(stream).all(|(name, _)| name != gateway)
     }
 
     /// Publishes what the last command had no time for, and removes what has left the window.
@@ -54,8 +75,10 @@ impl Sequencer {
         entry.attempts.remove_expired(self.sources.clock_us);
         let has_sources = !entry.sources.is_empty();
         let retention_ms = self.get_retention_ms(&name, SourceSettings::default());
+        // See `Sequencer::awaits_first_report`.
+        let keeps_idle_reports = self.rule_version >= RuleVersion::V4 && stream.is_some();
         entry.gateways.retain(|_, report| {
-            (has_sources || !report.is_idle)
+            (has_sources || keeps_idle_reports || !report.is_idle)
                 && self.clock_ms - report.clock_ms <= retention_ms.max(MIN_REPORT_RETENTION_MS)
         });
         if has_sources || !entry.gateways.is_empty() {

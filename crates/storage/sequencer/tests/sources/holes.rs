@@ -230,3 +230,22 @@ fn returning_audio_that_arrives_just_after_the_video_gets_no_gap() {
         });
     assert_eq!(run_encoders(&[encoder], 25).count_unpublished(), 0);
 }
+
+#[test]
+fn rendition_rejoins_its_segment_at_a_key_frame() {
+    for (hole_ms, expected_count) in [(13_000..14_000, 0), (13_400..13_600, 1)] {
+        let encoder = create_encoder("A", "g1", 0..30_000)
+            .edit_tracks("v", |track| track.key_frame_intervals_us = vec![SECOND])
+            .edit_tracks("v1", |track| track.holes = convert_range(hole_ms.clone()));
+        let mut fixture = Fixture::new(&[encoder]);
+        fixture.edit_uploads(|upload| {
+            upload.part.starts_segment &= upload.part.start_us % (6 * SECOND) == 0
+        });
+        fixture.run_until(31 * SECOND);
+        assert_eq!(
+            fixture.describe_track("v1"),
+            "A0-60 A60-120 A120-180 | A180-240 A240-300"
+        );
+        assert_eq!(fixture.count_unpublished(), expected_count);
+    }
+}

@@ -263,3 +263,57 @@ fn run_that_was_published_replaces_an_ended_stream_that_a_recovery_brought_back(
         assert_eq!(fixture.describe_track("v0"), expected);
     }
 }
+
+#[test]
+fn requested_discontinuity_in_a_stall_drops_no_frame() {
+    for has_marks in [true, false] {
+        let encoder = create_encoder("A", "g1", 0..14_000)
+            .edit_tracks("v", |track| track.has_marks = has_marks);
+        let mut fixture = Fixture::new(&[encoder]);
+        fixture.delay_uploads(|upload| 12 * SECOND * i64::from(upload.part.end_us > 6_900_000));
+        fixture.run_until(17 * SECOND);
+        let mut request = fixture.create_request("g1", "A");
+        request.is_idle = true;
+        fixture.send_request(request);
+        fixture.apply_request(create_discontinuity(None));
+        assert!(fixture.get_track("v0").get_open_segment().is_none());
+        fixture.run_until(27 * SECOND);
+        let description = fixture.describe_track("v0");
+        assert!(
+            description.contains("A60-68 ~A68-80 | A80-100"),
+            "{description}"
+        );
+        assert_eq!(fixture.count_unpublished(), 0);
+    }
+}
+
+#[test]
+fn end_waits_for_the_first_report_of_an_upgraded_gateway() {
+    for (writer, gateway, is_awaited) in [
+        ("gateway-1.0badf00d.1a.5", "gateway-1", true),
+        (
+            "gateway-in-the-e.0badf00d.1a.5",
+            "gateway-in-the-east",
+            true,
+        ),
+        (
+            "gateway-in-the-east.0badf00d.3",
+            "gateway-in-the-east",
+            true,
+        ),
+        ("gateway-1.0badf00d.1a.5", "gateway-2", false),
+        ("gateway-1.direct", "gateway-1", false),
+    ] {
+        let mut fixture = Fixture::default();
+        crate::ladders::create_history(&mut fixture, 60, 3);
+        fixture.apply_request(create_discontinuity(Some(writer)));
+        let awaits_report =
+            |fixture: &Fixture| fixture.sequencer.awaits_first_report(STREAM, gateway);
+        assert_eq!(awaits_report(&fixture), is_awaited, "{writer}");
+        let mut request = fixture.create_request(gateway, "none");
+        request.is_idle = true;
+        fixture.send_request(request);
+        fixture.run_until(2 * SECOND);
+        assert!(!awaits_report(&fixture));
+    }
+}

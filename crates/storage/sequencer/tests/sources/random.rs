@@ -131,6 +131,7 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
         awaits_video: random.random(),
         follows_scene_cuts: random.random(),
         aligns_renditions: msn % 2 == 0,
+        ends_split_segments: msn % 3 == 0,
     };
     let start = PeriodStart {
         start_us,

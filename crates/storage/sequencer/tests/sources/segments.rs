@@ -213,3 +213,17 @@ fn upload_of_a_file_shifts_no_date() {
             .contains('|')
     );
 }
+
+#[test]
+fn backlog_moves_no_date() {
+    // The backlog arrives at once, or drains at twice the encoder's rate.
+    for drain_us in [0, 30 * SECOND] {
+        let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..80_000)]);
+        fixture.delay_uploads(|upload| match upload.part.end_us - 8 * SECOND {
+            ..=0 => 0,
+            time_us => (30 * SECOND - time_us * 30 * SECOND / (30 * SECOND + drain_us)).max(0),
+        });
+        fixture.run_until(81 * SECOND);
+        assert!(!fixture.describe_track("v0").contains('|'), "{drain_us}");
+    }
+}

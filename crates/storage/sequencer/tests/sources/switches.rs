@@ -544,3 +544,94 @@ fn takeover_leaves_no_hole_in_the_video_alone() {
     }
     assert_eq!(hole_count, 20);
 }
+
+/// Makes `encoder` upload whole segments of `duration_s`.
+fn use_whole_segments(encoder: Encoder, duration_s: i64) -> Encoder {
+    encoder.edit_tracks("", |track| {
+        (track.has_marks, track.fragment_us) = (true, duration_s * SECOND);
+        track.key_frame_intervals_us = vec![duration_s * SECOND];
+    })
+}
+
+#[test]
+fn standby_on_the_gateway_of_a_slow_encoder_repeats_nothing() {
+    let slow = Encoder {
+        second_us: 1_180_000,
+        ..use_whole_segments(create_encoder("A", "g1", 0..20_000), 2)
+    };
+    let fixture = run_encoders(&[slow, create_encoder("B", "g1", 4000..36_000)], 37);
+    let description = fixture.describe_track("v0");
+    assert!(description.contains("A180-200 | B200-220"), "{description}");
+}
+
+#[test]
+fn earlier_encoder_starts_a_stream_although_its_second_segment_is_late() {
+    for delay_ms in (0..3750).step_by(250) {
+        let encoders = [("A", "g1", 0), ("B", "g2", 3000)].map(|(id, gateway, start_ms)| {
+            use_whole_segments(create_encoder(id, gateway, start_ms..20_000), 4)
+        });
+        let mut fixture = Fixture::new(&encoders);
+        // The video's second segment creates the stream, just before the audio's arrives.
+        fixture.delay_uploads(|upload| {
+            let is_late = upload.encoder.id == "A" && upload.part.start_us == 4 * SECOND;
+            let audio_delay_ms = 100 * i64::from(upload.description.name == "a0");
+            (delay_ms + audio_delay_ms) * 1000 * i64::from(is_late)
+        });
+        fixture.run_until(21 * SECOND);
+        let description = fixture.describe_track("v0");
+        assert!(
+            description.starts_with("A0-40"),
+            "{delay_ms}: {description}"
+        );
+    }
+}
+
+#[test]
+fn copies_on_two_gateways_fill_each_others_holes() {
+    for (lag_ms, hole_us) in [30, 400].into_iter().flat_map(|lag_ms| {
+        [8 * SECOND..10 * SECOND, 8_300_000..9_100_000].map(|hole_us| (lag_ms, hole_us))
+    }) {
+        let [first, copy] = [("A", "g1", 0, "v0"), ("B", "g2", lag_ms, "a0")].map(
+            |(id, gateway, start_ms, prefix)| {
+                let encoder = create_encoder(id, gateway, start_ms..start_ms + 16_000);
+                Encoder {
+                    content: "A",
+                    ..encoder.edit_tracks(prefix, |track| track.holes.push(hole_us.clone()))
+                }
+            },
+        );
+        let fixture = run_encoders(&[first, copy], 18);
+        for track in ["v0", "v1", "a0"] {
+            let published = fixture.list_published(track);
+            let mut pairs = published.array_windows();
+            assert!(
+                pairs.all(|[earlier, later]| earlier.part.end_us == later.part.start_us),
+                "{lag_ms} ms, {hole_us:?}: {}",
+                fixture.describe_track(track)
+            );
+        }
+    }
+}
+
+#[test]
+fn standby_continues_inside_a_backlog_that_both_encoders_have_held() {
+    for standby_delay_us in [-300_000, 0, 300_000] {
+        let mut fixture = Fixture::new(&[
+            create_encoder("A", "g1", 0..14_000),
+            create_encoder("B", "g1", 4000..36_000),
+        ]);
+        fixture.delay_uploads(|upload| {
+            let end_us = 26 * SECOND + standby_delay_us * i64::from(upload.encoder.id == "B");
+            match upload.part.arrived_at_us - ORIGIN_US {
+                time_us @ 10_000_000.. => (end_us - time_us).max(0),
+                _ => 0,
+            }
+        });
+        fixture.run_until(37 * SECOND);
+        let description = fixture.describe_track("v0");
+        assert!(
+            measure_skip_us(&fixture, "v0") < 2 * SECOND,
+            "{description}"
+        );
+    }
+}

@@ -24,9 +24,6 @@ const MAX_TRACK_LAG_US: i64 = 2 * SECOND_US;
 /// interval between two uploads.
 const MIN_SILENCE_US: i64 = 4 * SECOND_US;
 
-/// A gateway reports a stream as idle after three target durations without input.
-const IDLE_US: i64 = 6 * SECOND_US;
-
 /// A request without a run name waits for at most this long for another run to show itself.
 pub const MAX_WAIT_US: i64 = 7 * SECOND_US;
 
@@ -172,8 +169,6 @@ impl<'a> Input<'a> {
                             .into_iter()
                             .any(|time_us| self.is_silent(run.settings.id, track_index, time_us)))
                     && !self.is_rightly_refused(receipt, run, track_index)
-                    && (track.samples[fragment.samples.start].is_key_frame
-                        || !self.follows_idle_discontinuity(run.settings.id, receipt))
             };
             let has_predecessors = index == 0
                 || flags[index - 1]
@@ -302,21 +297,6 @@ impl<'a> Input<'a> {
             })
         });
         2 * disconnected_s.count() as i64 > window_s
-    }
-
-    /// Whether an operator has closed the segments while `run` was idle, and `receipt` ends that pause.
-    fn follows_idle_discontinuity(&self, run: usize, receipt: &Receipt) -> bool {
-        self.scenario.faults.iter().any(|fault| {
-            let time_us = fault.interval_us.start;
-            let interval_us = time_us - IDLE_US..time_us;
-            let mut arrivals_us = self.list_receipts(run).map(|other| other.time_us);
-            fault.kind == FaultKind::Operation(OperationKind::Discontinuity)
-                && time_us < receipt.time_us + REACTION_US
-                && !(arrivals_us.clone()).any(|at_us| {
-                    (interval_us.start..receipt.time_us - REACTION_US).contains(&at_us)
-                })
-                && arrivals_us.any(|at_us| at_us < interval_us.start)
-        })
     }
 
     /// A request may be refused while the disk fails, and one without a run name also while its

@@ -24,8 +24,7 @@ impl Checker<'_> {
                 if self.input.is_publishable(id) && receipts.last().unwrap().time_us < end_us {
                     sample_count += 1;
                     require!(
-                        self.output.published_at_us[id].is_some()
-                            || self.resumes_inside_segment(id),
+                        self.output.published_at_us[id].is_some(),
                         "4: on time and not published",
                         "{id:?}, {receipts:?}"
                     );
@@ -33,23 +32,6 @@ impl Checker<'_> {
             }
         }
         Ok(sample_count)
-    }
-
-    /// Whether the rendition of `id` has ended a segment at a hole, and another rendition has the time of
-    /// `id` in that segment. One number means one time in all renditions, so `id` has no segment.
-    fn resumes_inside_segment(&self, id: SampleId) -> bool {
-        let video_track_count = self.scenario.runs[id.run].settings.video_track_count;
-        let samples = (self.output.tracks.iter().flatten())
-            .filter(|sample| sample.id.run == id.run && sample.id.track < video_track_count);
-        let previous = (samples.clone())
-            .rfind(|sample| sample.id.track == id.track && sample.id.index < id.index);
-        previous.is_some_and(|previous| {
-            let next = self.scenario.get_track(id).samples[previous.id.index + 1];
-            !self.input.is_publishable(next)
-                && (samples.clone()).any(|other| {
-                    other.id.index == id.index && other.header.msn == previous.header.msn
-                })
-        })
     }
 
     /// Returns the time before which media of `run` must have arrived to be owed to the viewers, or

@@ -164,6 +164,7 @@ struct Decoder<'a> {
 impl Decoder<'_> {
     fn decode_track(&mut self, epoch: Epoch, entries: &[Entry]) -> Verdict<Vec<PublishedSample>> {
         let (mut samples, mut follows_gap, mut error_us) = (Vec::new(), false, 0);
+        let mut hole_us = 0;
         for entry in entries {
             let Some(media) = &entry.media else {
                 follows_gap = true;
@@ -184,13 +185,17 @@ impl Decoder<'_> {
                 .last()
                 .is_none_or(|last: &PublishedSample| last.header.msn != entry.header.msn)
             {
-                error_us = 0;
+                (error_us, hole_us) = (0, 0);
+            } else if let Some(last) = samples.last().filter(|last| last.id.run == ids[0].run) {
+                // A segment that a rendition rejoins after a hole may declare the hole's time too.
+                let count = ids[0].index.saturating_sub(last.id.index + 1);
+                hole_us += count as i64 * track.sample_ticks * SECOND_US / track.timescale;
             }
             error_us += ids.len() as i64 * track.sample_ticks * SECOND_US / track.timescale
                 - i64::from(media.part.duration_us);
             expect!(
                 self,
-                error_us.abs() <= track.get_sample_duration_us()
+                error_us.max(-error_us - hole_us) <= track.get_sample_duration_us()
                     || self.scenario.has_random_planner,
                 "2: wrong duration",
                 "{error_us} us are undeclared after the part from {:?}",

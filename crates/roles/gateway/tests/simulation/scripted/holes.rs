@@ -1,5 +1,7 @@
 //! Requests that overtake others, and media that is lost or late.
 
+use livetier_sequencer::sources::plan_stream;
+
 use super::{
     deletions::{apply_plan, create_stream},
     *,
@@ -112,4 +114,34 @@ fn standby_does_not_overtake_the_selected_run_that_waits_at_a_hole() {
     let appends = (fixture.calls.iter())
         .filter(|call| call.tracks.iter().any(|track| !track.parts.is_empty()));
     assert_eq!(Vec::from_iter(appends.map(|call| &call.source)), ["a", "b"]);
+}
+
+#[test]
+fn media_that_the_stream_has_replaced_by_gaps_is_refused_and_recorded() {
+    let mut fixture = Fixture::start();
+    let send_audio = |fixture: &mut Fixture, segment: usize| {
+        let fragments = build_audio(segment * 94..(segment + 1) * 94, 16);
+        fixture.send_file(&format!("run=a/audio/{segment}.m4s"), fragments)
+    };
+    for segment in 0..9 {
+        let fragments = build_video(0, segment * 60..(segment + 1) * 60, 10);
+        (fixture.send_file(&format!("run=a/video/{segment}.m4s"), fragments)).unwrap();
+        if segment < 3 {
+            send_audio(&mut fixture, segment).unwrap();
+        }
+        for _ in 0..20 {
+            fixture.advance_time(100_000);
+            let input = (fixture.origins).create_planner_input(fixture.time.monotonic_us, 1);
+            if plan_stream(&fixture.origins.sequencer, STREAM_NAME, &input.unwrap()).is_some() {
+                apply_plan(&mut fixture);
+            }
+        }
+    }
+    let replies = Vec::from_iter((3..10).map(|segment| send_audio(&mut fixture, segment)));
+    assert_eq!(replies[..5], [Err(FailureReason::TimePassed); 5]);
+    assert_eq!(replies[6], Ok(()));
+    fixture.advance_time(1_000_000);
+    let parts = fixture.list_parts("a", "audio");
+    assert!(parts[1..].iter().all(|part| !part.follows_hole));
+    assert!(parts.last().unwrap().end_us > 20_000_000);
 }

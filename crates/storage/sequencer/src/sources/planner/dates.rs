@@ -5,6 +5,8 @@ use crate::sources::{Action, Recording, Source, publication::Grid};
 
 /// Dates are corrected, at a discontinuity, once they are off by this much.
 const MAX_DATE_ERROR_US: i64 = 1_000_000;
+/// An error that changes by less than this is steady.
+const MAX_ERROR_CHANGE_US: i64 = MAX_DATE_ERROR_US / 4;
 /// Media that is late for less than this may be a backlog that the encoder is about to send.
 const LATE_DURATION_US: i64 = 10_000_000;
 /// Early media must have come in real time for this long, so that a file's upload is left alone.
@@ -23,11 +25,15 @@ impl Planner<'_> {
         };
         let error_us = measure_error_us(end_us - RECENT_DURATION_US, end_us)?;
         let is_lasting = if error_us > MAX_DATE_ERROR_US {
-            measure_error_us(end_us - LATE_DURATION_US, end_us)? > MAX_DATE_ERROR_US
+            // The error falls while a backlog drains. Each range must include the end of an upload.
+            let range_us = RECENT_DURATION_US.max(self.inputs.get_track_interval_us(recording));
+            let start_us = end_us - LATE_DURATION_US.max(2 * range_us);
+            measure_error_us(start_us, end_us)? > MAX_DATE_ERROR_US
+                && measure_error_us(start_us, start_us + range_us)? - error_us < MAX_ERROR_CHANGE_US
         } else if error_us < -MAX_DATE_ERROR_US {
             let start_us = end_us - EARLY_DURATION_US;
             measure_error_us(start_us, start_us + RECENT_DURATION_US)?.abs_diff(error_us)
-                < MAX_DATE_ERROR_US as u64 / 4
+                < MAX_ERROR_CHANGE_US as u64
         } else {
             false
         };

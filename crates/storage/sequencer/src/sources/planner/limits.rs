@@ -7,9 +7,12 @@ use livetier_timeline::{Epoch, StreamDefinition, TrackDefinition, TrackKind};
 use super::{
     Decision, Inputs, MAX_SEGMENT_US, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
 };
-use crate::sources::{
-    Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
-    publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn},
+use crate::{
+    RuleVersion,
+    sources::{
+        Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
+        publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn},
+    },
 };
 
 const MIN_SEGMENT_US: i64 = 400_000;
@@ -201,6 +204,7 @@ impl Planner<'_> {
         let duration_us = measure_segment_duration(source, current_us, Cadence::get_steady_us);
         SegmentRules {
             splits_long_segments: get_next_common_msn(self.stream) >= PROVISIONAL_SEGMENT_COUNT,
+            ends_split_segments: self.inputs.sequencer.rule_version() >= RuleVersion::V4,
             ..create_rules(
                 source,
                 duration_us
@@ -263,6 +267,7 @@ impl Planner<'_> {
             let splits_long_segments = rules.splits_long_segments;
             actions.push(Action::SetRules(SegmentRules {
                 splits_long_segments,
+                ends_split_segments: rules.ends_split_segments,
                 ..create_rules(source, segment_us)
             }));
         } else if (rules.awaits_video || !rules.follows_scene_cuts)
@@ -323,6 +328,7 @@ fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
         awaits_video: intervals_us.is_empty(),
         follows_scene_cuts: true,
         aligns_renditions: true,
+        ends_split_segments: false,
     }
 }
 

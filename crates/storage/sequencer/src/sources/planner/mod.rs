@@ -6,6 +6,8 @@ mod dates;
 mod limits;
 mod locked_switch;
 mod mapping;
+mod pauses;
+mod rejoin;
 mod repair;
 mod selection;
 mod switching;

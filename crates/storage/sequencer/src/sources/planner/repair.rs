@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use livetier_timeline::{TrackId, TrackKind};
 
-use super::{Decision, Planner, TRACK_DISCOVERY_US};
+use super::{Decision, Planner, TRACK_DISCOVERY_US, rejoin::Rejoin};
 use crate::sources::{
     Action, Recording, Source, SourcePart,
     publication::{Cursor, FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, get_next_msn},
@@ -47,10 +47,18 @@ impl Planner<'_> {
             let mapped = tracks.get(&track).copied();
             match grid.find_next_step(track, source) {
                 Some((_, Step::Continue | Step::BeginSegment)) => {}
-                Some((part, Step::StopAtBreak)) if self.awaits_copy(source, &part) => {}
-                Some((part, Step::StopAtBreak)) => {
-                    breaks.push_action(track, self.detach_at_break(grid, track, source, &part));
-                }
+                Some((part, Step::StopAtBreak))
+                    if self.awaits_copy(source, &part)
+                        || self.awaits_copied_source(grid, track, source, &part) => {}
+                Some((part, Step::StopAtBreak)) => match self
+                    .find_rejoin(grid, track, source, &part)
+                {
+                    Rejoin::Now(action) => breaks.push_action(track, action),
+                    Rejoin::Later => {}
+                    Rejoin::Never => {
+                        breaks.push_action(track, self.detach_at_break(grid, track, source, &part));
+                    }
+                },
                 Some((part, Step::StopAtBoundary)) => {
                     let action = release_track(grid, track);
                     if (self.inputs).has_waited(source, part.arrived_at_us, TRACK_DISCOVERY_US)
@@ -244,6 +252,8 @@ impl Planner<'_> {
         let is_follower = is_video && grid.has_attached_video();
         let is_first = next_msn == publication.first_msn;
         let source = &self.inputs.entry.sources[&publication.source];
+        let (name, _) =
+            (source.tracks.iter()).find(|(_, other)| std::ptr::eq(*other, recording))?;
         let mut leading_parts = source.find_leading_track()?.1.parts.iter();
         let is_start_of_run = (leading_parts.find(|part| part.independent))
             .is_none_or(|part| part.start_us >= publication.start_us);
@@ -260,7 +270,8 @@ impl Planner<'_> {
             cursor.map(|cursor| cursor.last.last_sample.time_us),
             recording.published_until_us,
             Some(earliest_us.max(recording.codec_start_us) - 1),
-            self.find_failed_attachment_us(source, recording),
+            self.find_failed_attachment_us(&publication.source, name),
+            self.find_copy_published_us(source, name),
             (!is_first).then(|| grid.get_boundary(next_msn) - 2 * duration_us),
         ];
         let index = recording.find_index_after(passed_us.into_iter().max().flatten()?);
@@ -293,17 +304,19 @@ impl Planner<'_> {
         })
     }
 
-    /// Returns the start of the newest part of `recording` at which the log has refused to resume.
-    fn find_failed_attachment_us(&self, source: &Source, recording: &Recording) -> Option<i64> {
-        let actions = self.list_failed_actions(&self.state.publication.as_ref()?.source);
-        let times_us = actions.filter_map(|action| match action {
-            Action::Attach {
-                source_track,
-                start_us,
-                ..
-            } => std::ptr::eq(source.tracks.get(source_track)?, recording).then_some(*start_us),
-            _ => None,
-        });
+    /// Returns the start of the newest part in the track `name` of the source `id` at which the log has
+    /// refused to resume.
+    fn find_failed_attachment_us(&self, id: &str, name: &str) -> Option<i64> {
+        let times_us = self
+            .list_failed_actions(id)
+            .filter_map(|action| match action {
+                Action::Attach {
+                    source_track,
+                    start_us,
+                    ..
+                } if source_track == name => Some(*start_us),
+                _ => None,
+            });
         times_us.max()
     }
 

@@ -96,6 +96,9 @@ impl<'a> Planner<'a> {
                 !others.any(|(id, other)| {
                     id != start.id
                         && filter(other)
+                        // A run that began later cannot replace the start of this one.
+                        && (start.relation != Relation::Restart
+                            || other.started_at_us <= start.source.started_at_us)
                         && self.has_more_tracks(other, start.source)
                         && (self.is_key_frame_near(other, self.inputs.max_segment_us)
                             || self.find_source_start(id, other).is_some())
@@ -104,7 +107,10 @@ impl<'a> Planner<'a> {
         let mut start = starts.min_by(compare_starts)?;
         if let Some((grid, source)) = selected
             && let Some(rest) = self.find_source_start(&grid.publication.source, source)
-            && Some(rest.arrived_at_us) <= start.source.get_first_arrival_us()
+            && (Some(rest.arrived_at_us) <= start.source.get_first_arrival_us()
+                || (start.relation == Relation::Restart
+                    && !source.gateways.is_disjoint(&start.source.gateways)
+                    && start.source.is_restart_of(source)))
         {
             start = rest;
         }
@@ -114,6 +120,9 @@ impl<'a> Planner<'a> {
         {
             let (source, rules) = (start.id.into(), deselected.rules);
             return Some(Action::Continue { source, rules }.into());
+        }
+        if let Some(decision) = self.plan_interrupted_segment(start.id, start.source) {
+            return Some(decision);
         }
         let locked = selected.filter(|(grid, _)| {
             grid.publication.source != start.id
@@ -351,12 +360,18 @@ impl<'a> Planner<'a> {
             publication.map_or(0, |old| old.get_min_arrival_us(self.stream, id, source));
         let mut min_capture_us = i64::MIN;
         if relation == Relation::Standby {
-            min_arrival_us = min_arrival_us.max(self.get_published_at_us(source));
-            min_capture_us = self.estimate_published_capture(source)
-                - match recording.description.kind {
-                    TrackKind::Video => FRAME_TOLERANCE_US,
-                    TrackKind::Audio | TrackKind::Text => AUDIO_TOLERANCE_US,
-                };
+            let tolerance_us = match recording.description.kind {
+                TrackKind::Video => FRAME_TOLERANCE_US,
+                TrackKind::Audio | TrackKind::Text => AUDIO_TOLERANCE_US,
+            };
+            let previous = self.get_previous_source();
+            match previous.and_then(|previous| self.find_end_in_backlog_us(previous, recording)) {
+                Some(end_us) => passed_us = passed_us.max(Some(end_us - tolerance_us)),
+                None => {
+                    min_arrival_us = min_arrival_us.max(self.get_published_at_us(source));
+                    min_capture_us = self.estimate_published_capture(source) - tolerance_us;
+                }
+            }
         }
         let first_index = (passed_us.map_or(0, |time_us| recording.find_index_after(time_us))).max(
             recording

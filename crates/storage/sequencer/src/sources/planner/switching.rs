@@ -22,10 +22,11 @@ impl<'a> Planner<'a> {
             .list_recent_sources()
             .filter(|(id, _)| *id != grid.publication.source);
         let (id, _) = others.find(|(id, other)| {
-            self.continues_better(grid, selected, other)
+            (self.fills_hole(grid, selected, other)
+                || (self.continues_better(grid, selected, other)
+                    && !self.has_more_tracks(selected, other)))
                 && self.can_continue(grid, id, other)
                 && self.is_interchangeable(selected, other)
-                && !self.has_more_tracks(selected, other)
         })?;
         Some(continue_with(grid, id))
     }

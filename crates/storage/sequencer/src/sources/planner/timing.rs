@@ -244,6 +244,22 @@ impl Source {
         steady_delays_us.min()
     }
 
+    /// Returns the latest arrival that two more requests have followed at about the pace of their media.
+    /// The encoder was running then, even if it is too slow or too fast for a steady delay.
+    fn find_paced_arrival_us(&self) -> Option<i64> {
+        let times_us = self.tracks.values().filter_map(|track| {
+            let requests = track.list_requests(self.started_at_us);
+            let is_paced = |later: &(i64, i64), earlier: &(i64, i64)| {
+                let duration_us = later.1 - earlier.1;
+                (later.0 - earlier.0 - duration_us).abs() <= duration_us / 2
+            };
+            let mut triples = requests.array_windows();
+            let [.., oldest] = triples.find(|[a, b, c]| is_paced(a, b) && is_paced(b, c))?;
+            Some(oldest.0)
+        });
+        times_us.max()
+    }
+
     /// Whether the same decode time arrives over `limit_us` later in this run than in `other`, and a
     /// backlog is not the cause.
     pub(super) fn trails_steadily(&self, other: &Source, limit_us: i64) -> bool {
@@ -289,6 +305,7 @@ impl Source {
             .max();
         let steady_at_us = (previous.measure_steady_delay().zip(end_us))
             .map(|(delay_us, end_us)| delay_us + end_us);
+        let steady_at_us = steady_at_us.or_else(|| previous.find_paced_arrival_us());
         // The requests that were steady may have expired.
         let expired = (previous.tracks.values()).filter_map(|track| track.get_predecessor(0));
         let steady_at_us = steady_at_us.or(expired.map(|part| part.arrived_at_us).max());
@@ -329,9 +346,15 @@ impl Recording {
         times_us.min().expect("the part at index passes the filter")
     }
 
-    /// Lists the differences between arrival and decode time of the latest requests, newest first. The one
-    /// that started the run at `started_at_us` counts too, if the recording has the run's start.
+    /// Lists the differences between arrival and decode time of the latest requests, newest first.
     fn list_delays(&self, started_at_us: i64) -> Vec<i64> {
+        let requests = self.list_requests(started_at_us).into_iter();
+        Vec::from_iter(requests.map(|(arrived_at_us, time_us)| arrived_at_us - time_us))
+    }
+
+    /// Lists the arrival and the final decode time of the latest requests, newest first. The one that
+    /// started the run at `started_at_us` counts too, if the recording has the run's start.
+    fn list_requests(&self, started_at_us: i64) -> Vec<(i64, i64)> {
         let start_us = self
             .parts
             .front()
@@ -351,9 +374,7 @@ impl Recording {
         let requests = arrivals.filter(|&(arrived_at_us, _)| {
             std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
-        (requests.take(ESTIMATION_PART_COUNT))
-            .map(|(arrived_at_us, time_us)| arrived_at_us - time_us)
-            .collect()
+        requests.take(ESTIMATION_PART_COUNT).collect()
     }
 
     /// Estimates when the end of the first `count` parts was captured. It is too early if the encoder has
