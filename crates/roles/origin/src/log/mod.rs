@@ -15,16 +15,21 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 pub(crate) use driver::Driver;
 use driver::Input;
-use livetier_consensus::{Disk, Envelope, Phase, Replica, ReplicaId, ReplicaStatus};
+use livetier_consensus::{
+    Disk, DiskPosition, Envelope, MAX_PAYLOAD_BYTES, Phase, Replica, ReplicaId, ReplicaStatus,
+};
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-pub(crate) use position::PositionFile;
+pub(crate) use position::{PositionFile, get_position_path};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub(crate) use snapshots::{LogLimits, pack_pages};
-pub(crate) use stamp::{is_copied_directory, update_stamp};
+pub(crate) use stamp::{
+    has_restore_marker, is_copied_directory, update_stamp, watch_restore_marker,
+};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},
@@ -52,6 +57,8 @@ pub(crate) struct ReplicatedLog {
     /// Set `write_delay` after `synchronized`.
     writable: SetOnce<()>,
     write_delay: Duration,
+    /// The operator had reported a restore before the start, so the recovery has accounted for it.
+    is_restored: bool,
     is_readable: AtomicBool,
     barrier_time: Mutex<Option<Instant>>,
     inputs: mpsc::Sender<Input>,
@@ -73,6 +80,7 @@ impl ReplicatedLog {
         seed: u64,
         disk: Disk,
         position_file: Option<PositionFile>,
+        is_restored: bool,
         limits: LogLimits,
     ) -> Result<(Self, Driver)> {
         let snapshot = disk.read_snapshot()?;
@@ -97,8 +105,13 @@ impl ReplicatedLog {
             state.apply_entry(id, &entry, &mut Vec::new())?;
         }
         replica.set_cluster(state.predict_identity(replica.iter_unapplied()));
-        let position = position_file.as_ref().and_then(PositionFile::get_position);
-        let has_rebooted = position.is_none() && replica.get_status().term > 0;
+        let mut position = position_file.as_ref().and_then(PositionFile::get_position);
+        if is_restored {
+            position = position.map(DiskPosition::without_proof);
+            replica.mark_restored_disk();
+        }
+        let is_continued = position_file.as_ref().is_some_and(|file| file.is_continued);
+        let has_rebooted = !is_continued && replica.get_status().term > 0;
         if let Some(position) = position
             && !replica.prove_disk(position)
         {
@@ -114,6 +127,7 @@ impl ReplicatedLog {
             synchronized: SetOnce::new(),
             writable: SetOnce::new(),
             write_delay: REBOOT_WRITE_DELAY * u32::from(has_rebooted),
+            is_restored,
             is_readable: AtomicBool::new(false),
             barrier_time: Mutex::default(),
             inputs,
@@ -185,25 +199,28 @@ impl ReplicatedLog {
     /// Sends `proposal` until it is applied here, or the result is dropped.
     pub async fn submit_proposal(&self, proposal: Proposal) -> PendingCommit {
         let (reply, receiver) = oneshot::channel();
-        self.send_input(Input::Propose(proposal.id, proposal.encode(), reply))
-            .await;
+        match encode_within_limit(&proposal) {
+            Ok(payload) => (self.send_input(Input::Propose(proposal.id, payload, reply))).await,
+            Err(rejection) => _ = reply.send(Err(rejection)),
+        }
         PendingCommit(receiver)
     }
 
     /// Like [`Self::submit_proposal`], but sends nothing before [`Self::release_proposal`]. Also returns
-    /// a message with which `leader` can propose it meanwhile.
+    /// a message with which `leader` can propose it meanwhile, unless it is too large.
     pub async fn hold_proposal(
         &self,
         proposal: Proposal,
         leader: ReplicaId,
-    ) -> (Envelope, PendingCommit) {
+    ) -> (Option<Envelope>, PendingCommit) {
+        let Ok(payload) = encode_within_limit(&proposal) else {
+            return (None, self.submit_proposal(proposal).await);
+        };
         let (reply, receiver) = oneshot::channel();
         let create_input =
-            |message| Input::HoldProposal(proposal.id, proposal.encode(), reply, leader, message);
-        (
-            self.call_driver(create_input).await,
-            PendingCommit(receiver),
-        )
+            |message| Input::HoldProposal(proposal.id, payload, reply, leader, message);
+        let message = self.call_driver(create_input).await;
+        (Some(message), PendingCommit(receiver))
     }
 
     /// Sends a held proposal: at once, or after a timeout if `proposer` has it and still leads.
@@ -247,8 +264,9 @@ impl ReplicatedLog {
     }
 
     /// See [`Replica::force_recovery`].
-    pub async fn force_recovery(&self) {
-        self.send_input(Input::ForceRecovery).await;
+    pub async fn force_recovery(&self, required_replicas: Vec<ReplicaId>) {
+        self.send_input(Input::ForceRecovery(required_replicas))
+            .await;
     }
 
     /// See [`Replica::discard_history`].
@@ -291,6 +309,17 @@ impl ReplicatedLog {
         self.send_input(create_input(sender)).await;
         wait_for_reply(receiver).await
     }
+}
+
+fn encode_within_limit(proposal: &Proposal) -> Result<Bytes, Rejection> {
+    let payload = proposal.encode();
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        return Err(Rejection::Invalid(format!(
+            "the request takes {} bytes in the origins' log, but can take at most {MAX_PAYLOAD_BYTES}",
+            payload.len()
+        )));
+    }
+    Ok(payload)
 }
 
 /// The driver drops a reply only when the origin stops.
