@@ -13,7 +13,7 @@ use crate::{
 
 /// What a rendition does at a hole inside a segment.
 pub(super) enum Rejoin {
-    Now(Action),
+    Now(Box<Action>),
     Later,
     Never,
 }
@@ -50,7 +50,7 @@ impl Planner<'_> {
             };
             return match self.is_suspended(&action) {
                 true => Rejoin::Never,
-                false => Rejoin::Now(action),
+                false => Rejoin::Now(Box::new(action)),
             };
         }
         let may_be_continued =

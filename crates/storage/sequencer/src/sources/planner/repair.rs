@@ -53,7 +53,7 @@ impl Planner<'_> {
                 Some((part, Step::StopAtBreak)) => match self
                     .find_rejoin(grid, track, source, &part)
                 {
-                    Rejoin::Now(action) => breaks.push_action(track, action),
+                    Rejoin::Now(action) => breaks.push_action(track, *action),
                     Rejoin::Later => {}
                     Rejoin::Never => {
                         breaks.push_action(track, self.detach_at_break(grid, track, source, &part));
