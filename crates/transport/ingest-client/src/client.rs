@@ -79,6 +79,25 @@ struct SharedState {
     attempts: TaskTracker,
 }
 
+/// Counts a request's body as one that needs the link, until it is dropped.
+struct PendingBody<'a> {
+    shared: &'a SharedState,
+    byte_count: u64,
+}
+
+impl<'a> PendingBody<'a> {
+    fn new(shared: &'a SharedState, byte_count: u64) -> Self {
+        shared.history.lock().transfers.pending_bytes += byte_count;
+        Self { shared, byte_count }
+    }
+}
+
+impl Drop for PendingBody<'_> {
+    fn drop(&mut self) {
+        self.shared.history.lock().transfers.pending_bytes -= self.byte_count;
+    }
+}
+
 impl Endpoints {
     fn new(config: &Config, origins: &[String]) -> anyhow::Result<Self> {
         anyhow::ensure!(!origins.is_empty(), "no origin has an ingest listener");
@@ -307,6 +326,16 @@ impl IngestClient {
             schedule.hedge_delay = HISTORY_HEDGE_DELAY;
         }
         self.start_probe(&endpoints, &request);
+        let body = PendingBody::new(&self.shared, request.body.len() as u64);
+        let cancellation = self.shared.cancellation.child_token();
+        let spawn_attempt = |origin| {
+            self.spawn_attempt(
+                endpoints.clone(),
+                origin,
+                request.clone(),
+                cancellation.clone(),
+            )
+        };
         let mut first_origin = None;
         let (mut attempts, mut unauthorized_count) = (FuturesUnordered::new(), 0);
         loop {
@@ -314,12 +343,9 @@ impl IngestClient {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = wait_until(schedule.next_attempt_time()) => {
-                    if self.shared.history.lock().postpone_hedge(&mut schedule, Instant::now()) {
-                        continue;
-                    }
-                    let origin = schedule.start_attempt(Instant::now());
-                    first_origin.get_or_insert(origin);
-                    attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
+                    let due = self.shared.history.lock().start_due_attempt(&mut schedule, Instant::now());
+                    first_origin = first_origin.or(due);
+                    attempts.extend(due.map(spawn_attempt));
                     continue;
                 }
             };
@@ -330,7 +356,7 @@ impl IngestClient {
             };
             match result {
                 Ok(reply) if reply.is_stale() => {
-                    attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
+                    attempts.push(spawn_attempt(origin));
                 }
                 // An origin may have missed a change of tokens, so only a majority's 401 is final.
                 Ok(reply)
@@ -348,6 +374,9 @@ impl IngestClient {
                     }
                     if !request.is_history {
                         history.record_latency(latency);
+                    }
+                    if history.record_delivery(&schedule, (origin, latency), body.byte_count) {
+                        cancellation.cancel();
                     }
                     return Ok(reply);
                 }
@@ -371,7 +400,8 @@ impl IngestClient {
         let stream = request.target.split(['/', '?']).next().unwrap_or_default();
         let read = Request::new(Method::GET, stream.into(), Bytes::new());
         let probes = join_all((0..endpoints.origins.len()).map(|origin| {
-            let attempt = self.spawn_attempt(endpoints.clone(), origin, read.clone());
+            let cancellation = self.shared.cancellation.clone();
+            let attempt = self.spawn_attempt(endpoints.clone(), origin, read.clone(), cancellation);
             async {
                 let (_, latency, result) = timeout(PROBE_INTERVAL, attempt).await.ok()?;
                 result.ok()?.status.is_success().then_some(latency)
@@ -395,13 +425,14 @@ impl IngestClient {
         self.shared.revision.load(Ordering::Relaxed)
     }
 
-    /// An attempt runs to its end even if another wins: resetting it could make a paused origin
-    /// close the connection on resuming, and would leave its outcome out of the record.
+    /// An attempt outlives its request unless `cancellation` ends it: many resets make a paused origin
+    /// close the connection on resuming, and a reset leaves the outcome out of the record.
     fn spawn_attempt(
         &self,
         endpoints: Arc<Endpoints>,
         origin: usize,
         request: Request,
+        cancellation: CancellationToken,
     ) -> impl Future<Output = (usize, Duration, anyhow::Result<Reply>)> + use<> {
         let (client, start_time) = (self.clone(), Instant::now());
         // The task may first run after the request has ended and later ones have been answered.
@@ -410,7 +441,7 @@ impl IngestClient {
         self.shared.history.lock().record_attempt_start(origin);
         let task = self.shared.attempts.spawn(async move {
             let attempt = client.run_attempt(&endpoints, origin, request, revision);
-            let result = (client.shared.cancellation.run_until_cancelled(attempt)).await;
+            let result = cancellation.run_until_cancelled(attempt).await;
             client.shared.history.lock().record_attempt_end(origin);
             result
         });

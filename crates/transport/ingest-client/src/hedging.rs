@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::proximity::ProbeHistory;
+use crate::{proximity::ProbeHistory, transfer::TransferHistory};
 
 /// With a 250 ms failover budget, this leaves time for a second and a third origin.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
@@ -33,6 +33,7 @@ pub(crate) struct OriginHistory {
     replies: BTreeMap<usize, (u64, Instant)>,
     /// The number of attempts in progress at each origin.
     attempt_counts: BTreeMap<usize, usize>,
+    pub transfers: TransferHistory,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -45,6 +46,20 @@ pub(crate) struct HedgeSchedule {
     pub hedge_delay: Duration,
     /// The origin of the first attempt, and its number of replies at the start. `None` after a failure.
     first_attempt: Option<(usize, u64)>,
+    /// `None` after a failure.
+    latest_attempt: Option<Transfer>,
+    /// The bytes that each origin had answered at the start of its latest attempt.
+    initial_bytes: BTreeMap<usize, u64>,
+}
+
+/// An attempt that may be waiting for the link.
+#[derive(Debug)]
+struct Transfer {
+    origin: usize,
+    start_time: Instant,
+    /// The bodies that shared the link when its hedge was first due. Later ones do not count, since
+    /// they keep accumulating at a silent origin.
+    pending_bytes: Option<u64>,
 }
 
 impl OriginHistory {
@@ -56,7 +71,52 @@ impl OriginHistory {
             probes: ProbeHistory::default(),
             replies: BTreeMap::new(),
             attempt_counts: BTreeMap::new(),
+            transfers: TransferHistory::default(),
         }
+    }
+
+    /// Starts the attempt that is due and returns its origin, unless the previous one is not late yet.
+    pub fn start_due_attempt(&self, schedule: &mut HedgeSchedule, now: Instant) -> Option<usize> {
+        if self.postpone_hedge(schedule, now) || self.await_transfer(schedule, now) {
+            return None;
+        }
+        let origin = schedule.start_attempt(now);
+        (schedule.initial_bytes).insert(origin, self.transfers.count_delivered_bytes(origin));
+        Some(origin)
+    }
+
+    /// Records the reply of `origin` to a request with `body_bytes`. Returns whether the request's other
+    /// attempts would occupy the link for long enough to be worth a reset.
+    pub fn record_delivery(
+        &mut self,
+        schedule: &HedgeSchedule,
+        (origin, latency): (usize, Duration),
+        body_bytes: u64,
+    ) -> bool {
+        let sizes = (body_bytes, schedule.initial_bytes[&origin]);
+        let duration = latency.saturating_sub(self.get_min_latency());
+        self.transfers.record_delivery(origin, sizes, duration);
+        schedule.initial_bytes.len() > 1
+            && self.transfers.estimate_duration(body_bytes) > MIN_HEDGE_DELAY
+    }
+
+    /// Postpones the attempt that is due while the link may still be carrying the previous one, which
+    /// a hedge would only slow down. Returns whether it has.
+    fn await_transfer(&self, schedule: &mut HedgeSchedule, now: Instant) -> bool {
+        let Some(attempt) = &mut schedule.latest_attempt else {
+            return false;
+        };
+        let transfers = &self.transfers;
+        let pending_bytes = *attempt.pending_bytes.get_or_insert(transfers.pending_bytes);
+        let delivered_bytes = transfers.count_delivered_bytes(attempt.origin)
+            - schedule.initial_bytes[&attempt.origin];
+        let duration = transfers.estimate_duration(2 * pending_bytes + delivered_bytes);
+        schedule.hedge_time = attempt.start_time + self.get_min_latency() + duration;
+        schedule.hedge_time > now
+    }
+
+    fn get_min_latency(&self) -> Duration {
+        self.latencies.into_iter().min().unwrap_or_default()
     }
 
     pub fn record_attempt_start(&mut self, origin: usize) {
@@ -76,7 +136,7 @@ impl OriginHistory {
 
     /// Postpones the attempt that is due while the first one waits in a burst that its origin keeps
     /// answering. Returns whether it has.
-    pub fn postpone_hedge(&self, schedule: &mut HedgeSchedule, now: Instant) -> bool {
+    fn postpone_hedge(&self, schedule: &mut HedgeSchedule, now: Instant) -> bool {
         let busy_until = schedule.first_attempt.and_then(|(origin, initial_count)| {
             let &(count, replied_at) = self.replies.get(&origin)?;
             (count - initial_count >= MIN_BURST_REPLIES).then_some(replied_at + MIN_HEDGE_DELAY)
@@ -146,6 +206,8 @@ impl OriginHistory {
                 .first()
                 .map(|&origin| (origin, self.count_replies(origin))),
             idle_origins: origins.into_iter().map(|origin| (origin, now)).collect(),
+            latest_attempt: None,
+            initial_bytes: BTreeMap::new(),
             start_time: now,
             hedge_time: now,
             hedge_delay: (3 * median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
@@ -162,7 +224,13 @@ impl HedgeSchedule {
     /// Returns the origin of the attempt that is due.
     pub fn start_attempt(&mut self, now: Instant) -> usize {
         self.hedge_time = now + self.hedge_delay;
-        self.idle_origins.remove(0).0
+        let (origin, _) = self.idle_origins.remove(0);
+        self.latest_attempt = Some(Transfer {
+            origin,
+            start_time: now,
+            pending_bytes: None,
+        });
+        origin
     }
 
     /// Makes the next origin due at once, and `origin` again after a delay that grows with the age
@@ -175,7 +243,7 @@ impl HedgeSchedule {
 
     /// Makes the next origin due at once, after an attempt whose origin is not tried again.
     pub fn skip_hedge_delay(&mut self, now: Instant) {
-        (self.hedge_time, self.first_attempt) = (now, None);
+        (self.hedge_time, self.first_attempt, self.latest_attempt) = (now, None, None);
     }
 }
 
@@ -260,6 +328,96 @@ mod tests {
             );
             assert!(history.start_probe(now));
         }
+    }
+
+    const STEP: Duration = Duration::from_millis(5);
+
+    /// A gateway's request, and the origin, start and unsent bytes of each attempt.
+    struct ModelRequest {
+        schedule: HedgeSchedule,
+        part_count: u64,
+        attempts: Vec<(usize, Instant, u64)>,
+    }
+
+    /// Sends three parts a second of tracks with `part_bytes`, one request at a time for each, over a
+    /// link that all attempts share equally. `is_paused` tells whether an origin reads nothing at a
+    /// second. Returns the longest request in the last 10 s, and the largest backlog in parts then.
+    fn run_link_model(
+        part_bytes: &[u64],
+        link_factor: f64,
+        is_paused: impl Fn(usize, u64) -> bool,
+    ) -> (Duration, u64) {
+        let link_rate = 3.0 * part_bytes.iter().sum::<u64>() as f64 * link_factor;
+        let (mut history, start) = (OriginHistory::new(), Instant::now());
+        let mut tracks = Vec::from_iter(part_bytes.iter().map(|&bytes| (bytes, 0, None)));
+        let (mut max_latency, mut max_backlog) = (Duration::ZERO, 0);
+        for elapsed in (0..20_000).map(|index| index * STEP) {
+            let (now, is_running) = (start + elapsed, |origin| {
+                !is_paused(origin, elapsed.as_secs())
+            });
+            let requests = tracks
+                .iter_mut()
+                .filter_map(|(.., request)| request.as_mut());
+            let attempts = requests.flat_map(|request: &mut ModelRequest| &mut request.attempts);
+            let attempts = Vec::from_iter(attempts.filter(|(origin, ..)| is_running(*origin)));
+            let share_bytes = (link_rate * STEP.as_secs_f64() / attempts.len() as f64) as u64;
+            for (.., unsent_bytes) in attempts {
+                *unsent_bytes = unsent_bytes.saturating_sub(share_bytes);
+            }
+            for (bytes, sent_count, slot) in &mut tracks {
+                let backlog = (3.0 * elapsed.as_secs_f64()) as u64 - *sent_count;
+                if slot.is_none() && backlog > 0 {
+                    history.transfers.pending_bytes += backlog.min(16) * *bytes;
+                    *slot = Some(ModelRequest {
+                        schedule: history.create_schedule(3, now),
+                        part_count: backlog.min(16),
+                        attempts: Vec::new(),
+                    });
+                }
+                let Some(request) = slot else { continue };
+                let (schedule, body_bytes) = (&mut request.schedule, request.part_count * *bytes);
+                if elapsed.as_secs() >= 90 {
+                    max_latency = max_latency.max(now - schedule.start_time);
+                    max_backlog = max_backlog.max(backlog);
+                }
+                if let Some(&(origin, time, _)) = request.attempts.iter().find(|entry| entry.2 == 0)
+                {
+                    history.record_latency(now - time);
+                    // Heartbeats keep the median latency low.
+                    (0..2).for_each(|_| history.record_latency(STEP));
+                    history.record_delivery(schedule, (origin, now - time), body_bytes);
+                    history.transfers.pending_bytes -= body_bytes;
+                    (history.preferred, *sent_count) = (origin, *sent_count + request.part_count);
+                    *slot = None;
+                } else if schedule.next_attempt_time().is_some_and(|time| time <= now) {
+                    let origin = history.start_due_attempt(schedule, now);
+                    (request.attempts).extend(origin.map(|origin| (origin, now, body_bytes)));
+                }
+            }
+        }
+        (max_latency, max_backlog)
+    }
+
+    #[test]
+    fn backlog_drains_on_a_link_of_one_and_a_half_times_the_ladder() {
+        let ladder = [90_000, 30_000, 5_000];
+        for part_bytes in [&ladder[..], &[100_000], &ladder.repeat(10)] {
+            for outage_s in [10..13, 10..30, 0..20] {
+                let is_paused = |_, time_s| outage_s.contains(&time_s);
+                let (_, backlog) = run_link_model(part_bytes, 1.5, is_paused);
+                assert!(backlog <= 2, "{backlog} parts after {outage_s:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn paused_origin_on_a_fast_link_delays_no_request_for_long() {
+        let is_paused = |origin, time_s| origin == 0 && time_s >= 95;
+        let (latency, _) = run_link_model(&[330_000, 120_000, 5_000], 30.0, is_paused);
+        assert!(
+            (MIN_HEDGE_DELAY..2 * MIN_HEDGE_DELAY).contains(&latency),
+            "{latency:?}"
+        );
     }
 
     #[test]

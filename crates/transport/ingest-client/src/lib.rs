@@ -8,6 +8,7 @@ pub mod exchange;
 mod generation;
 mod hedging;
 mod proximity;
+mod transfer;
 mod transport;
 
 pub use client::{IngestClient, IngestError};
