@@ -17,8 +17,9 @@ impl Sequencer {
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn begin_incarnation(&mut self, id: Incarnation, previous_cluster: u64, is_forced: bool) {
         if is_forced {
-            self.names.begin_generation();
+            self.names.begin_generation(id.0, self.rule_version);
         }
+        self.names.skip_count = 0;
         self.sources.record_recovery();
         self.epoch_salt = id.0;
         self.timeline.begin_incarnation(id, previous_cluster);
@@ -34,11 +35,12 @@ impl Sequencer {
     }
 
     /// Continues each stream that has not ended under a new epoch. The previous epoch remains as
-    /// a superseded stream for one window, so that the URIs of its intact parts stay valid.
+    /// a superseded stream, so that the URIs of its intact parts stay valid until those expire.
     ///
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn renew_epochs(&mut self, seed: u64) {
-        self.names.begin_generation();
+        self.names.begin_generation(seed, self.rule_version);
+        self.names.skip_count = 0;
         self.sources.record_recovery();
         self.epoch_salt = seed;
         self.timeline.clear_forks();
