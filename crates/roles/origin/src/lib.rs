@@ -125,7 +125,7 @@ impl Origin {
             configured_bytes: settings.snapshot_log_bytes,
             max_bytes: store.get_base_reserve()? / 4,
         };
-        let (log, driver) = ReplicatedLog::open(
+        let (log, mut driver) = ReplicatedLog::open(
             peers.local_id,
             host.generate_seed(),
             disk,
@@ -133,6 +133,9 @@ impl Origin {
             log::has_restore_marker(data_dir),
             limits,
         )?;
+        if store.get_usage().disk_bytes > 0 || driver.get_snapshot_bytes() > 0 {
+            driver.mark_used_disk();
+        }
         store.set_log_reserve(driver.get_snapshot_bytes());
         let origin = Self {
             log,
@@ -167,11 +170,12 @@ impl Origin {
         }
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 9] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 10] {
         [
             peers::stream_messages(self.clone()).boxed(),
             log::pack_pages(self.clone()).boxed(),
             log::watch_restore_marker(self.clone()).boxed(),
+            log::scrub_log_files(self.clone()).boxed(),
             parts::repair_parts(self.clone()).boxed(),
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),

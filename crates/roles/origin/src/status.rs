@@ -148,6 +148,11 @@ fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
         }
         _ => {}
     }
+    if status.is_log_unreadable {
+        warnings.push(
+            "The data_dir has data, but no readable log. Unless a peer has one, restore a backup, or empty the data_dir to begin a new cluster.".into(),
+        );
+    }
     if status.is_fenced {
         warnings.push(
             "A recovery has abandoned this origin's history. It is replacing its log.".into(),

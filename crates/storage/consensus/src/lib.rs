@@ -27,7 +27,7 @@ mod persistence;
 mod position;
 mod replica;
 
-pub use disk::Disk;
+pub use disk::{Disk, StoredFile};
 pub use format::Snapshot;
 pub use generation::RecoveryCause;
 pub use history::Branch;

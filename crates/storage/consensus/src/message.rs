@@ -159,6 +159,9 @@ pub(crate) struct LogSummary {
     pub lost_commit: Option<LogId>,
     /// Another program has written the disk's files, and `term` does not account for that yet.
     pub is_copy: bool,
+    /// The disk has data, but no entry of its log can be read.
+    #[serde(default)]
+    pub is_unreadable: bool,
     pub proof: ProofState,
 }
 

@@ -83,7 +83,7 @@ pub(crate) struct Driver {
 impl Driver {
     pub(super) fn new(
         mut replica: Replica,
-        disk: Disk,
+        disk: Arc<Disk>,
         position_file: Option<PositionFile>,
         inputs: mpsc::Receiver<Input>,
         limits: LogLimits,
@@ -95,7 +95,7 @@ impl Driver {
             stored_commit: (replica.get_status().applied, now),
             stored_exclusions: Some(replica.get_status().is_excluded),
             replica,
-            disk: Arc::new(disk),
+            disk,
             position_file,
             inputs,
             max_log_bytes: limits.compute_limit(log_scale),
@@ -116,6 +116,11 @@ impl Driver {
     /// See [`Disk::get_snapshot_bytes`].
     pub fn get_snapshot_bytes(&self) -> u64 {
         self.disk.get_snapshot_bytes()
+    }
+
+    /// See [`Replica::mark_used_disk`].
+    pub fn mark_used_disk(&mut self) {
+        self.replica.mark_used_disk();
     }
 
     /// See [`Replica::mark_copied_disk`].

@@ -4,13 +4,17 @@ mod checkpoints;
 mod driver;
 mod position;
 mod proposals;
+mod scrub;
 mod snapshots;
 mod stamp;
 mod state;
 mod upgrade;
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -26,6 +30,7 @@ use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use position::{PositionFile, get_position_path};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+pub(crate) use scrub::scrub_log_files;
 pub(crate) use snapshots::{LogLimits, pack_pages};
 pub(crate) use stamp::{
     has_restore_marker, is_copied_directory, update_stamp, watch_restore_marker,
@@ -50,6 +55,8 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The handle of the [`Driver`]. Its futures wait for as long as there is no quorum.
 pub(crate) struct ReplicatedLog {
     pub backlog: Backlog,
+    /// The driver owns the directory and its lock.
+    disk: Weak<Disk>,
     state: RwLock<ReplicatedState>,
     status: watch::Sender<ReplicaStatus>,
     /// Set once recovery has ended and the state has been current.
@@ -120,8 +127,10 @@ impl ReplicatedLog {
             );
         }
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
+        let disk = Arc::new(disk);
         let log = Self {
             backlog: Backlog::default(),
+            disk: Arc::downgrade(&disk),
             state: RwLock::new(state),
             status: watch::Sender::new(replica.get_status()),
             synchronized: SetOnce::new(),

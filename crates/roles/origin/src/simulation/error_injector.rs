@@ -11,7 +11,7 @@ use super::system_calls::Call;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallSite {
     pub call: Call,
-    /// The path under `data_dir`, without the number of a part file.
+    /// The path under `data_dir`, without the number of a part file or a retained snapshot.
     pub file_kind: String,
     previous_call: Option<(Call, String)>,
 }
@@ -72,6 +72,7 @@ impl ErrorInjector {
         let name = path.strip_prefix(&self.root).unwrap().to_string_lossy();
         let file_kind = match name.strip_prefix("parts/") {
             Some(name) => format!("parts/N{}", name.trim_start_matches(char::is_numeric)),
+            None if name.starts_with("log/snapshot-") => "log/snapshot-N.v3".into(),
             None => name.into(),
         };
         let site = CallSite {

@@ -151,8 +151,12 @@ fn record_with_one_copy_neither_commits_nor_blocks_the_log() {
             // A new leader gets all proposals but the held ones.
             let leader = sites.cluster.machines[LEADER].origin.clone().unwrap();
             leader.log.transfer_leadership().await;
+            sleep(Duration::from_millis(500)).await;
+            ensure!(!upload.is_finished());
+            // The cut connection fails 3 s after the upload's start.
+            ensure!(upload.await? == Some(StatusCode::SERVICE_UNAVAILABLE));
             sleep(Duration::from_secs(1)).await;
-            ensure!(!sites.is_committed() && !upload.is_finished());
+            ensure!(!sites.is_committed());
             Ok(())
         });
     }

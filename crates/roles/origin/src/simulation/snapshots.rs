@@ -2,7 +2,8 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{Result, ensure};
+use livetier_consensus::Phase;
 
 use super::{
     cluster::{Cluster, Loss, Machine},
@@ -105,4 +106,76 @@ fn packed_pages_outlast_a_power_cut_and_are_replaced_from_a_peer() {
         Ok(())
     })
     .unwrap();
+}
+
+/// Erases the first checksum of each file of `log/` whose name begins with `prefix`.
+fn corrupt_files(machine: &Machine, prefix: &str) -> Result<()> {
+    for entry in fs::read_dir(machine.get_data_directory().join("log"))? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(prefix) {
+            let mut bytes = fs::read(entry.path())?;
+            bytes[8..16].fill(0);
+            machine.disk.lock().overwrite_file(&entry.path(), bytes);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn corrupt_files_of_the_log_are_written_again_before_a_restart() {
+    run_in_virtual_time(0, async |mut schedule| {
+        let cluster = &mut schedule.cluster;
+        let has_pages =
+            |cluster: &Cluster| (0..3).all(|index| !list_page_files(cluster, index).is_empty());
+        ensure!(cluster.run_until(5 * DURATION, has_pages).await?);
+        cluster.publishers.killed.cancel();
+        for prefix in ["pages-", "snapshot", "log."] {
+            for machine in &cluster.machines {
+                corrupt_files(machine, prefix)?;
+            }
+            cluster.run_until(DURATION / 2, |_| false).await?;
+            for index in 0..3 {
+                cluster.kill_origin(index).await;
+            }
+            cluster.heal_faults().await?;
+            let is_ready = |cluster: &Cluster| cluster.machines.iter().all(Machine::is_ready);
+            ensure!(cluster.run_until(DURATION, is_ready).await?, "{prefix}");
+            cluster.audit_parts(cluster.acknowledged.len())?;
+        }
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn origin_without_a_readable_log_forms_no_new_cluster_and_keeps_its_files() {
+    for prefixes in [&["snapshot"][..], &["snapshot", "log."]] {
+        run_in_virtual_time(0, async |mut schedule| {
+            let cluster = &mut schedule.cluster;
+            cluster.run_until(DURATION, |_| false).await?;
+            cluster.publishers.killed.cancel();
+            cluster.run_until(DURATION / 10, |_| false).await?;
+            for index in 0..3 {
+                cluster.kill_origin(index).await;
+            }
+            let [survivor, lost @ ..] = &cluster.machines;
+            (lost.iter()).for_each(|machine| machine.disk.lock().restore_image(&Image::new()));
+            (prefixes.iter()).try_for_each(|prefix| corrupt_files(survivor, prefix))?;
+            let paths = ["log/log.v3", "log/snapshot.v3"]
+                .map(|name| survivor.get_data_directory().join(name));
+            let read_files = || paths.each_ref().map(|path| fs::read(path).ok());
+            let expected = read_files();
+            cluster.heal_faults().await?;
+            for _ in 0..2 {
+                cluster.run_until(DURATION, |_| false).await?;
+                for origin in cluster.machines.iter().flat_map(|machine| &machine.origin) {
+                    ensure!(origin.log.get_status().phase == Phase::MajorityLost);
+                    origin.log.force_recovery(Vec::new()).await;
+                }
+            }
+            ensure!(read_files() == expected);
+            Ok(())
+        })
+        .unwrap();
+    }
 }

@@ -123,6 +123,8 @@ pub struct ReplicaStatus {
     /// The replica has not caught up since its start, and its disk may be a backup: it lacks a
     /// confirmed entry, or neither a position nor a peer shows that it has the committed ones.
     pub may_be_outdated: bool,
+    /// See [`Replica::mark_used_disk`].
+    pub is_log_unreadable: bool,
     pub election_timeout: Duration,
     /// How long a proposal can take to commit when no message is lost.
     pub proposal_timeout: Duration,
@@ -205,7 +207,7 @@ impl Replica {
             log = Log::from_snapshot(snapshot, branches);
         }
         let term = term.max(log.last().term);
-        Self {
+        let mut replica = Self {
             id,
             cluster: None,
             process_id,
@@ -232,7 +234,11 @@ impl Replica {
             next_heartbeat_at: Duration::ZERO,
             last_contact_at: Duration::ZERO,
             outbox: Vec::new(),
+        };
+        if is_snapshot_lost {
+            replica.mark_used_disk();
         }
+        replica
     }
 
     /// Reports that an earlier process had applied `applied`. If the log has that entry,
@@ -364,6 +370,9 @@ impl Replica {
 
     /// Returns the next write to the log file. None follows until [`Self::finish_write`].
     pub fn take_write(&mut self) -> Option<LogWrite> {
+        if self.is_log_unreadable() {
+            return None;
+        }
         self.persistence
             .begin_write(self.term, &self.log, self.snapshot_index, self.now)
     }
@@ -476,6 +485,7 @@ impl Replica {
             is_fenced: self.is_fenced || self.kept_peer.is_some(),
             is_discarding_history: self.kept_peer.is_some(),
             may_be_outdated: self.may_be_outdated(),
+            is_log_unreadable: self.is_log_unreadable(),
             are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),

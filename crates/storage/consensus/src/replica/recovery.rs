@@ -37,6 +37,8 @@ pub(super) struct Recovery {
     is_validated: bool,
     has_begun_generation: bool,
     is_copy: bool,
+    /// See [`Replica::mark_used_disk`].
+    is_unreadable: bool,
     pub proof: DiskProof,
 }
 
@@ -79,6 +81,19 @@ impl Replica {
         if let Some(recovery) = &mut self.recovery {
             recovery.is_copy = true;
         }
+    }
+
+    /// Reports that the disk has data of an earlier process. If the log is empty nonetheless, the replica
+    /// changes no file and joins no new cluster, but waits for a peer with entries.
+    pub fn mark_used_disk(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.is_unreadable = self.log.last().index == 0;
+        }
+    }
+
+    pub(super) fn is_log_unreadable(&self) -> bool {
+        (self.recovery.as_ref())
+            .is_some_and(|recovery| recovery.is_unreadable && !recovery.is_validated)
     }
 
     /// Whether this replica may vote and accept entries.
@@ -146,6 +161,7 @@ impl Replica {
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
             lost_commit: recovery.and_then(|recovery| recovery.proof.lost_commit),
             is_copy: recovery.is_some_and(|recovery| recovery.is_copy && !recovery.is_validated),
+            is_unreadable: self.is_log_unreadable(),
             proof: self.get_proof_state(),
         }
     }
@@ -259,6 +275,7 @@ impl Replica {
     fn is_majority_lost(&self) -> bool {
         let lost_logs = self.iter_logs().filter(|log| self.has_lost_entries(log));
         lost_logs.count() >= 2
+            || (self.get_newest_entry().index == 0 && self.iter_logs().any(|log| log.is_unreadable))
     }
 
     /// Whether a position names a committed entry that no known log has, or the disks of a quorum

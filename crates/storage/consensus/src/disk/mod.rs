@@ -1,5 +1,8 @@
 //! The files of one replica.
 
+mod retention;
+mod scrub;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     fs::{self, File, Metadata},
@@ -12,7 +15,9 @@ use std::{
 use livetier_encoding::{decode_frame, encode_frame};
 use livetier_upgrade::files::convert_file;
 use parking_lot::Mutex;
+use retention::RetainedSnapshots;
 use rustix::fs::FallocateFlags;
+pub use scrub::StoredFile;
 use serde::Serialize;
 
 use crate::{
@@ -54,6 +59,7 @@ pub struct Disk {
 struct StoredPages {
     catalog: PageCatalog,
     stamps: BTreeMap<FileNumber, FileStamp>,
+    retained: RetainedSnapshots,
 }
 
 /// Changes when another program replaces or truncates a file.
@@ -103,14 +109,18 @@ impl Disk {
         Ok(self.read_converted(LOG)?.unwrap_or_default())
     }
 
-    /// Returns the snapshot, unless it is absent or corrupt.
+    /// Returns the snapshot, or an earlier one if it is absent, corrupt or incomplete.
     pub fn read_snapshot(&self) -> io::Result<Option<Snapshot>> {
-        let Some(encoded) = self.read_converted(SNAPSHOT)? else {
-            return Ok(None);
-        };
-        let snapshot = self.decode_snapshot(&encoded)?;
-        if snapshot.is_none() {
-            tracing::warn!("the snapshot is corrupt, and will be replaced from a peer");
+        if let Some(encoded) = self.read_converted(SNAPSHOT)? {
+            match self.decode_snapshot(&encoded)? {
+                None => tracing::warn!("the snapshot is corrupt, or lacks a page file"),
+                snapshot => return Ok(snapshot),
+            }
+        }
+        let snapshot = self.read_retained_snapshot()?;
+        if let Some(Snapshot { last, .. }) = snapshot {
+            tracing::warn!(last.index, "an earlier snapshot replaces the latest");
+            self.is_snapshot_lost.store(true, Ordering::Relaxed);
         }
         Ok(snapshot)
     }
@@ -168,16 +178,23 @@ impl Disk {
 
     /// Replaces the snapshot atomically and durably. It writes only the pages that are not stored.
     pub fn write_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
-        let StoredPages { catalog, stamps } = &mut *self.pages.lock();
+        let StoredPages {
+            catalog,
+            stamps,
+            retained,
+        } = &mut *self.pages.lock();
         let files = catalog.plan_files(&snapshot.pages, |number| {
             let stamp = self.read_stamp(&format_page_stem(number));
             stamp.is_ok_and(|stamp| stamp.is_some() && stamp.as_ref() == stamps.get(&number))
         });
         let mut encoded = snapshot.encode_without_pages();
         let page_bytes: usize = files.iter().map(|file| file.count_bytes()).sum();
-        let space = rustix::fs::fstatvfs(&self.directory)?;
+        let required_bytes = encoded.len() + page_bytes;
+        if !self.has_free_bytes(required_bytes)? && retained.keep_newest(1) {
+            self.remove_unused_files(retained)?;
+        }
         // An attempt would take the last free blocks, and make writes of the log fail meanwhile.
-        if space.f_bavail * space.f_frsize < (encoded.len() + page_bytes) as u64 {
+        if !self.has_free_bytes(required_bytes)? {
             return Err(ErrorKind::StorageFull.into());
         }
         for file in files {
@@ -194,8 +211,12 @@ impl Disk {
         stamps.retain(|number, _| manifest.files.binary_search(number).is_ok());
         *self.page_stamps.lock() = stamps.clone().into_iter().collect();
         self.is_snapshot_lost.store(false, Ordering::Relaxed);
-        if let Err(error) = self.remove_page_files(stamps) {
-            tracing::warn!(%error, "cannot remove the page files of an earlier snapshot");
+        retained.add_snapshot(snapshot, manifest.files);
+        if let Err(error) = self.link_snapshot(snapshot.last.index) {
+            tracing::warn!(%error, "cannot link the snapshot, so a copy of the running origin can be incomplete");
+        }
+        if let Err(error) = self.remove_unused_files(retained) {
+            tracing::warn!(%error, "cannot remove the files of an earlier snapshot");
         }
         Ok(())
     }
@@ -211,7 +232,7 @@ impl Disk {
         page_bytes + self.snapshot_stamp.lock().map_or(0, |stamp| stamp.length)
     }
 
-    /// Whether [`Self::write_log`] fails until the next [`Self::write_snapshot`].
+    /// Whether the snapshot must be written again. [`Self::write_log`] can fail until then.
     pub fn is_snapshot_lost(&self) -> bool {
         self.is_snapshot_lost.load(Ordering::Relaxed)
     }
@@ -239,15 +260,9 @@ impl Disk {
         }))
     }
 
-    /// Removes the page files that are not `used`. A later snapshot removes those that remain.
-    fn remove_page_files(&self, used: &BTreeMap<FileNumber, FileStamp>) -> io::Result<()> {
-        for entry in fs::read_dir(&self.path)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if parse_page_name(&name).is_some_and(|number| !used.contains_key(&number)) {
-                fs::remove_file(self.path.join(name))?;
-            }
-        }
-        Ok(())
+    fn has_free_bytes(&self, byte_count: usize) -> io::Result<bool> {
+        let space = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(space.f_bavail * space.f_frsize >= byte_count as u64)
     }
 
     fn overwrite_frame(
@@ -383,17 +398,16 @@ fn preallocate_blocks(file: &File, length: u64) -> io::Result<()> {
 }
 
 fn format_page_stem(number: FileNumber) -> String {
-    format!("{PAGES_PREFIX}{number:020}")
+    format_numbered_stem(PAGES_PREFIX, number)
 }
 
-fn parse_page_name(name: &str) -> Option<FileNumber> {
-    let number = name
-        .strip_prefix(PAGES_PREFIX)?
-        .split('.')
-        .next()?
-        .parse()
-        .ok()?;
-    (name == format_name(&format_page_stem(number), VERSIONS[0])).then_some(number)
+fn format_numbered_stem(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:020}")
+}
+
+fn parse_numbered_name(prefix: &str, name: &str) -> Option<u64> {
+    let number = name.strip_prefix(prefix)?.split('.').next()?.parse().ok()?;
+    (name == format_name(&format_numbered_stem(prefix, number), VERSIONS[0])).then_some(number)
 }
 
 fn format_name(stem: &str, version: u8) -> String {
@@ -494,9 +508,9 @@ mod tests {
         fs::write(directory.path().join("new-snapshot.v1"), "partial").unwrap();
 
         for expected_names in [
-            ["log.v1", "snapshot.v1"],
-            ["log.v3", "snapshot.v1"],
-            ["log.v3", "snapshot.v3"],
+            &["log.v1", "snapshot.v1"][..],
+            &["log.v3", "snapshot.v1"],
+            &["log.v3", "snapshot-00000000000000000000.v3", "snapshot.v3"],
         ] {
             let disk = Disk::open(directory.path()).unwrap();
             assert_eq!(list_names(directory.path()), expected_names);
@@ -602,6 +616,38 @@ mod tests {
             assert!(disk.is_snapshot_lost());
             assert_eq!(disk.read_snapshot().unwrap(), None);
         }
+    }
+
+    /// Each snapshot has other pages than its predecessor.
+    fn write_numbered_snapshot(disk: &Disk, index: u8) -> Snapshot {
+        let mut snapshot = create_paged_snapshot([index]);
+        snapshot.last.index = index.into();
+        disk.write_snapshot(&snapshot).unwrap();
+        snapshot
+    }
+
+    #[test]
+    fn copy_of_the_listed_files_has_a_snapshot_although_later_ones_were_written() {
+        let (directory, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let disk = Disk::open(directory.path()).unwrap();
+        for index in 1..40 {
+            write_numbered_snapshot(&disk, index);
+        }
+        let expected = write_numbered_snapshot(&disk, 40);
+        let names = list_names(directory.path());
+        assert_eq!(names.len(), 2 * 16 + 1);
+        for index in 41..56 {
+            write_numbered_snapshot(&disk, index);
+        }
+        for name in names
+            .iter()
+            .filter(|name| directory.path().join(name).exists())
+        {
+            fs::copy(directory.path().join(name), backup.path().join(name)).unwrap();
+        }
+        let restored = Disk::open(backup.path()).unwrap();
+        assert_eq!(restored.read_snapshot().unwrap(), Some(expected));
+        assert!(restored.is_snapshot_lost());
     }
 
     #[test]
