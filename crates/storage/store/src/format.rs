@@ -4,12 +4,14 @@ use std::{
     fmt,
     fs::{self, File},
     io::{self, ErrorKind},
+    iter,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
 use livetier_timeline::{Checksum, MAX_PART_BYTES};
+use rustix::fs::{FallocateFlags, fallocate};
 
 /// The size of the checksum and the length that precede each part.
 pub(crate) const HEADER_BYTES: usize = 20;
@@ -168,6 +170,33 @@ pub(crate) fn write_index(directory: &Path, file: FileId, entries: &[Entry]) {
     if let Err(error) = fs::write(file.to_index_path(directory), encoded) {
         tracing::warn!(%file, %error, "cannot write the index of a part file");
     }
+}
+
+/// Frees the blocks of the parts of `file` that are not among `live`, which is ordered by offset. That
+/// needs no free block. Their headers stay, so that a scan still reaches the parts after them.
+pub(crate) fn deallocate_garbage(directory: &Path, file: FileId, live: &[Entry]) -> io::Result<()> {
+    let path = file.to_data_path(directory);
+    let data = File::options().read(true).write(true).open(path)?;
+    let data_bytes = data.metadata()?.len();
+    let starts = live.iter().map(|(_, location)| location.get_end_offset());
+    let ends = live
+        .iter()
+        .map(|(_, location)| location.get_header_offset());
+    for (mut offset, end_offset) in iter::once(0).chain(starts).zip(ends.chain([data_bytes])) {
+        let mut header = [0; HEADER_BYTES];
+        while offset + HEADER_BYTES as u64 <= end_offset.min(data_bytes) {
+            data.read_exact_at(&mut header, offset)?;
+            let entry = decode_header(&header, file, offset + HEADER_BYTES as u64);
+            let Some((_, location)) = entry.filter(|entry| entry.1.get_end_offset() <= end_offset)
+            else {
+                break;
+            };
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            fallocate(&data, flags, location.offset.into(), location.length.into())?;
+            offset = location.get_end_offset();
+        }
+    }
+    Ok(())
 }
 
 fn decode_header(header: &[u8], file: FileId, offset: u64) -> Option<Entry> {

@@ -11,7 +11,7 @@ use livetier_timeline::Checksum;
 
 use crate::{
     Store,
-    format::{Entry, FileId, HEADER_BYTES},
+    format::{self, Entry, FileId, HEADER_BYTES},
 };
 
 /// Limits the compactions of one collection, which delay the next collection.
@@ -72,7 +72,13 @@ impl Store {
         let sparse_files = files.iter().filter(|file| file.live_bytes > 0);
         let mut entries = self.list_entries(&sparse_files.map(|file| file.file).collect());
         for file in files.into_iter().map(|file| file.file) {
-            result = result.and(self.reclaim_file(file, entries.remove(&file).unwrap_or_default()));
+            let entries = entries.remove(&file).unwrap_or_default();
+            let reclaimed = self.reclaim_file(file, &entries);
+            // The next collection then has the blocks for its first batch.
+            if reclaimed.as_ref().is_err_and(is_out_of_blocks) {
+                result = result.and(format::deallocate_garbage(&self.directory, file, &entries));
+            }
+            result = result.and(reclaimed);
         }
         let is_finished = result.is_ok() && compacted_bytes <= MAX_COMPACTED_BYTES;
         *self.collected_disk_bytes.lock() = is_finished.then(|| self.get_usage().disk_bytes);
@@ -108,9 +114,9 @@ impl Store {
 
     /// Moves `entries` out of `file` and deletes it. The file is truncated after each batch, from
     /// its end, so that a full disk needs space for only one batch.
-    fn reclaim_file(&self, file: FileId, mut entries: Vec<Entry>) -> io::Result<()> {
+    fn reclaim_file(&self, file: FileId, entries: &[Entry]) -> io::Result<()> {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while let Some((checksum, location)) = entries.pop() {
+        for &(checksum, location) in entries.iter().rev() {
             let entry_bytes = u64::from(location.length) + HEADER_BYTES as u64;
             if batch_bytes + entry_bytes > self.get_compaction_batch_bytes() {
                 self.bulk_writer.append_parts(self, &batch, None)?;
@@ -142,4 +148,11 @@ impl Store {
         self.index.write().files.remove_file(file);
         Ok(())
     }
+}
+
+fn is_out_of_blocks(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+    )
 }

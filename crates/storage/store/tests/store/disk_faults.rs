@@ -3,7 +3,7 @@
 use std::{
     cell::Cell,
     ffi::{c_int, c_void},
-    os::unix::fs::symlink,
+    os::unix::fs::{MetadataExt, symlink},
 };
 
 use super::*;
@@ -11,6 +11,25 @@ use super::*;
 thread_local! {
     /// This thread's reads at this offset fail with EIO.
     static FAILING_OFFSET: Cell<Option<i64>> = const { Cell::new(None) };
+    /// This thread's writes fail with ENOSPC.
+    static IS_DISK_FULL: Cell<bool> = const { Cell::new(false) };
+}
+
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(
+    descriptor: c_int,
+    buffer: *const c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    if IS_DISK_FULL.get() {
+        // SAFETY: the pointer is to this thread's errno.
+        unsafe { *libc::__errno_location() = libc::ENOSPC };
+        return -1;
+    }
+    // SAFETY: the caller passes a buffer of `length` bytes.
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize }
 }
 
 // The linker prefers this definition to the C library's.
@@ -191,5 +210,32 @@ fn parts_behind_a_corrupt_header_survive_reopening_after_a_scrub() {
         run_collections(&store, 1, &[0, 1, 2]);
         assert!(!get_data_path(directory.path(), 0).exists());
         assert_stored(&store, 1..3);
+    }
+}
+
+#[test]
+fn garbage_is_freed_without_a_free_block() {
+    const PART_BYTES: usize = 100_000;
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let parts = Vec::from_iter((1..=10).map(|seed| {
+        let bytes = vec![seed; PART_BYTES];
+        (Checksum::compute(&bytes), bytes)
+    }));
+    let store = Store::open(directory.path(), Options::default()).unwrap();
+    store.put_all(&parts).unwrap();
+    let live = [&parts[2], &parts[7]];
+    IS_DISK_FULL.set(true);
+    for _ in 0..8 {
+        let _ = store.collect_garbage(|| live.map(|(checksum, _)| *checksum));
+    }
+    IS_DISK_FULL.set(false);
+    let path = get_data_path(directory.path(), 0);
+    assert!(fs::metadata(&path).unwrap().blocks() * 512 < 3 * PART_BYTES as u64);
+
+    // A full disk has no room for the index file either.
+    fs::remove_file(path.with_extension("index")).unwrap();
+    let store = Store::open(directory.path(), Options::default()).unwrap();
+    for (checksum, bytes) in live {
+        assert_eq!(store.get(*checksum).unwrap().unwrap(), bytes[..]);
     }
 }
