@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use livetier_node::CONFIG_FILE_NAME;
 
 use super::{ALL, RestoreKind, Run, run_scenario};
 
@@ -122,4 +123,26 @@ fn marker_before_the_start_renews_the_epoch_only_on_two_disks() {
         };
         run_scenario(1, scenario).unwrap();
     }
+}
+
+#[test]
+fn restart_with_a_renamed_data_directory_needs_only_one_peer() {
+    let scenario = async |run: &mut Run| {
+        run.cut_power(&[2]).await;
+        run.cluster.kill_origin(0).await;
+        // The simulated disk keeps the old path, and reaches the files through a link.
+        let path = run.cluster.machines[0].get_data_directory();
+        fs::rename(&path, path.with_extension("renamed"))?;
+        symlink(path.with_extension("renamed"), &path)?;
+        let config_path = run.cluster.directory.join(CONFIG_FILE_NAME);
+        let config = fs::read_to_string(&config_path)?;
+        fs::write(
+            config_path,
+            config.replace("data/origin-1", "data/origin-1.renamed"),
+        )?;
+        run.cluster.machines[0].load_config(&run.cluster.directory)?;
+        run.start_origins(&[0]).await?;
+        run.publish_parts(&[0, 1]).await
+    };
+    run_scenario(1, scenario).unwrap();
 }
