@@ -68,7 +68,7 @@ impl FlvWriter {
 }
 
 async fn start_input(inputs: &mpsc::Sender<Input>) -> Result<InputWriter> {
-    let (writer, input) = Input::create(Container::Flv);
+    let (mut writer, input) = Input::create(Container::Flv);
     inputs.send(input).await?;
     writer.write_chunk(Bytes::from_static(FILE_HEADER)).await?;
     Ok(writer)

@@ -1,9 +1,10 @@
 //! Receives SRT or RTMP, and pushes each connection to a gateway as one run of CMAF.
 //!
 //! A listener yields an [`input::Input`] for each sender. `probe` finds its tracks, `outputs` chooses
-//! ffmpeg's options for them, `run` connects ffmpeg to `upload`, and that retries until a gateway has
-//! confirmed each fragment.
+//! ffmpeg's options for them, `run` connects ffmpeg to `upload`, and that holds each fragment in
+//! the `backlog` until a gateway has confirmed it.
 
+mod backlog;
 mod engine;
 mod flv;
 mod gateway;
@@ -20,11 +21,17 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 pub use listener::Listener;
-use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{
+    sync::{Semaphore, mpsc, watch},
+    task::JoinSet,
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
-/// Runs that still upload after their sender has gone count too.
-const MAX_RUN_COUNT: usize = 8;
+/// Limits the runs whose ffmpeg is running.
+const MAX_CONVERTER_COUNT: usize = 8;
+/// No run starts while the earlier ones hold more.
+const MAX_BACKLOG_BYTES: usize = MAX_CONVERTER_COUNT * upload::MAX_QUEUED_BYTES;
 /// How long the uploads may take after a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -50,14 +57,22 @@ pub async fn run_bridge(
         .check_token()
         .await?;
     let (options, mut runs) = (Arc::new(options), JoinSet::new());
+    let backlog = watch::Sender::new(backlog::Backlog::default());
+    let converters = Arc::new(Semaphore::new(MAX_CONVERTER_COUNT));
     let (input_sender, mut inputs) = mpsc::channel(1);
     let start_runs = async {
         while let Some(input) = inputs.recv().await {
             while runs.try_join_next().is_some() {}
-            if runs.len() < MAX_RUN_COUNT {
-                runs.spawn(run::publish_input(input, options.clone()));
+            if backlog.borrow().count_bytes() > MAX_BACKLOG_BYTES {
+                tracing::error!(
+                    "refused a sender, because over {MAX_BACKLOG_BYTES} bytes wait for a gateway"
+                );
+            } else if let Ok(permit) = converters.clone().try_acquire_owned() {
+                runs.spawn(run::Run::add(&input, &options, &backlog).publish_input(input, permit));
             } else {
-                tracing::error!("refused a sender, because {MAX_RUN_COUNT} runs are in progress");
+                tracing::error!(
+                    "refused a sender, because {MAX_CONVERTER_COUNT} runs are in progress"
+                );
             }
         }
     };

@@ -1,75 +1,141 @@
 //! Converts one input to CMAF, and uploads it as one run.
 
-use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::Path, sync::Arc};
+use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tokio::{io::AsyncWriteExt, net::UnixListener, process::Child};
+use tokio::{
+    io::AsyncWriteExt,
+    net::UnixListener,
+    process::Child,
+    sync::{OwnedSemaphorePermit, watch},
+    time::sleep,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     BridgeOptions,
+    backlog::{Backlog, RunId, TrackId},
     engine::{build_command, log_errors},
-    gateway::GatewayClient,
+    gateway::{GatewayClient, Refusal},
     input::Input,
     outputs::{Output, plan_outputs},
     probe::probe_input,
-    upload::upload_track,
+    upload::{Reasons, TrackUpload},
 };
 
-/// Returns when the input has ended and all of it is confirmed, or after it has logged a failure.
-pub(crate) async fn publish_input(input: Input, options: Arc<BridgeOptions>) {
-    let run_name = format!("bridge-{:016x}", rand::random::<u64>());
-    match convert_and_upload(input, &run_name, &options).await {
-        Ok(()) => tracing::info!("run {run_name} has ended, and a gateway has all its media"),
-        Err(error) => tracing::error!("run {run_name} has failed: {error:#}"),
+pub(crate) struct Run {
+    id: RunId,
+    name: String,
+    options: Arc<BridgeOptions>,
+    backlog: watch::Sender<Backlog>,
+}
+
+impl Run {
+    /// Gives the run of `input` the last position in `backlog`.
+    pub fn add(
+        input: &Input,
+        options: &Arc<BridgeOptions>,
+        backlog: &watch::Sender<Backlog>,
+    ) -> Self {
+        let mut id = 0;
+        backlog.send_modify(|backlog| id = backlog.add_run(input.period.clone()));
+        Self {
+            id,
+            name: format!("bridge-{:016x}", rand::random::<u64>()),
+            options: options.clone(),
+            backlog: backlog.clone(),
+        }
+    }
+
+    /// Returns when the input has ended and all of it is confirmed, or after it has logged a failure.
+    /// Holds `permit` until ffmpeg exits.
+    pub async fn publish_input(self, input: Input, permit: OwnedSemaphorePermit) {
+        let name = &self.name;
+        match self.convert_and_upload(input, permit).await {
+            Ok(reasons) if reasons.is_empty() => {
+                tracing::info!("run {name} has ended, and a gateway has all its media");
+            }
+            Ok(reasons) => tracing::warn!("run {name} has ended, {}", describe_refusals(&reasons)),
+            Err(error) => tracing::error!("run {name} has failed: {error:#}"),
+        }
+        let mut handover_delay = Duration::ZERO;
+        (self.backlog).send_modify(|backlog| handover_delay = backlog.finish_run(self.id));
+        sleep(handover_delay).await;
+    }
+
+    async fn convert_and_upload(
+        &self,
+        mut input: Input,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<Reasons> {
+        let (tracks, probed_chunks) = probe_input(&mut input)
+            .await
+            .context("the input is unusable")?;
+        let outputs = plan_outputs(&tracks, input.container, self.options.encodes_ladder)
+            .context("the input is unusable")?;
+        // Only this user can open the directory, and ffmpeg never sees the ingest token.
+        let socket_directory = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()?;
+        let (exited, usable_track_count) = (CancellationToken::new(), outputs.len().into());
+        let mut uploads = Vec::new();
+        for (
+            index,
+            Output {
+                name, description, ..
+            },
+        ) in outputs.iter().enumerate()
+        {
+            tracing::info!("run {} has the track {name}: {description}", self.name);
+            let listener = UnixListener::bind(socket_directory.path().join(name))?;
+            let (client, exited) = (GatewayClient::load(&self.options)?, &exited);
+            let upload = TrackUpload {
+                backlog: &self.backlog,
+                track_id: TrackId {
+                    run_id: self.id,
+                    index,
+                },
+                path: format!("run={}/Streams({name}.mp4)", self.name),
+                usable_track_count: &usable_track_count,
+            };
+            uploads.push(async move {
+                let socket = tokio::select! {
+                    biased;
+                    accepted = listener.accept() => accepted?.0,
+                    () = exited.cancelled() => return Ok(Reasons::new()),
+                };
+                let result = upload.upload_track(socket, client).await;
+                result.with_context(|| format!("track {name}"))
+            });
+        }
+        let ffmpeg = spawn_converter(&input, &outputs, socket_directory.path())?;
+        // The uploads finish even if ffmpeg fails.
+        let convert = async {
+            let result = feed_converter(ffmpeg, probed_chunks, input).await;
+            exited.cancel();
+            drop(permit);
+            Ok(result)
+        };
+        let (result, reasons) = tokio::try_join!(convert, try_join_all(uploads))?;
+        result.map(|()| reasons.into_iter().flatten().collect())
     }
 }
 
-async fn convert_and_upload(
-    mut input: Input,
-    run_name: &str,
-    options: &BridgeOptions,
-) -> Result<()> {
-    let (tracks, probed_chunks) = probe_input(&mut input)
-        .await
-        .context("the input is unusable")?;
-    let outputs = plan_outputs(&tracks, input.container, options.encodes_ladder)
-        .context("the input is unusable")?;
-    // Only this user can open the directory, and ffmpeg never sees the ingest token.
-    let socket_directory = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o700))
-        .tempdir()?;
-    let exited = CancellationToken::new();
-    let mut uploads = Vec::new();
-    for Output {
-        name, description, ..
-    } in &outputs
-    {
-        tracing::info!("run {run_name} has the track {name}: {description}");
-        let listener = UnixListener::bind(socket_directory.path().join(name))?;
-        let (client, exited) = (GatewayClient::load(options)?, &exited);
-        uploads.push(async move {
-            let socket = tokio::select! {
-                biased;
-                accepted = listener.accept() => accepted?.0,
-                () = exited.cancelled() => return Ok(()),
-            };
-            let path = format!("run={run_name}/Streams({name}.mp4)");
-            upload_track(socket, client, &path)
-                .await
-                .with_context(|| format!("track {name}"))
-        });
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.backlog
+            .send_modify(|backlog| backlog.remove_run(self.id));
     }
-    let ffmpeg = spawn_converter(&input, &outputs, socket_directory.path())?;
-    // The uploads finish even if ffmpeg fails.
-    let convert = async {
-        let result = feed_converter(ffmpeg, probed_chunks, input).await;
-        exited.cancel();
-        Ok(result)
-    };
-    tokio::try_join!(convert, try_join_all(uploads))?.0
+}
+
+fn describe_refusals(reasons: &Reasons) -> String {
+    if reasons.iter().all(|reason| reason == Refusal::TIME_PASSED) {
+        "and a gateway has all its media, but some came too late and is only recorded".into()
+    } else {
+        format!("but a gateway has refused some of its media: {reasons:?}")
+    }
 }
 
 fn spawn_converter(input: &Input, outputs: &[Output], socket_directory: &Path) -> Result<Child> {

@@ -42,7 +42,7 @@ pub(crate) async fn accept_inputs(
         tokio::spawn(log_errors(stderr, describe_error));
         if let Some(mut chunk) = chunks.next().await {
             tracing::info!("a sender has connected");
-            let (writer, input) = Input::create(Container::MpegTs);
+            let (mut writer, input) = Input::create(Container::MpegTs);
             inputs.send(input).await?;
             while writer.write_chunk(chunk?).await.is_ok()
                 && let Ok(Some(next)) = timeout(IDLE_TIMEOUT, chunks.next()).await
