@@ -171,7 +171,7 @@ async fn timed_srt_reports_unusable_senders_and_listens_again() {
     fixture.wait_for_position("news", (8, 1)).await;
     let renditions = fixture.finish_stream("news").await;
     assert_eq!(renditions[0].list_discontinuities().len(), 1);
-    // libsrt discards its latency's worth of media at a disconnection: about 30 frames at this speed.
+    // The sender's libsrt discards what it has not yet sent when it disconnects.
     let frame_count = count_samples(&renditions[0]);
     assert!(
         (2 * (FRAME_COUNT - 45)..=2 * FRAME_COUNT).contains(&frame_count),

@@ -1,4 +1,4 @@
-//! The bytes of one sender.
+//! The bytes of one run.
 
 use std::sync::{Arc, OnceLock};
 
@@ -9,8 +9,8 @@ use tokio::{
     time::Instant,
 };
 
-/// Each chunk is one read from the sender, so this is many seconds of media.
-const MAX_QUEUED_CHUNKS: usize = 8192;
+/// Each chunk is one frame, so this is many seconds of media.
+const MAX_QUEUED_CHUNKS: usize = 2048;
 
 /// The container of an input.
 #[derive(Clone, Copy, Debug)]
@@ -19,11 +19,29 @@ pub(crate) enum Container {
     MpegTs,
 }
 
-/// One connection. It ends when `chunks` is closed, and dropping it disconnects the sender.
+/// Names a track of an input, both in its chunks and in ffprobe's report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TrackKey {
+    pub is_video: bool,
+    /// FLV has none.
+    pub pid: Option<u16>,
+}
+
+/// One frame in the container's form.
+#[derive(Clone)]
+pub(crate) struct Chunk {
+    pub track: TrackKey,
+    pub time: Option<i64>,
+    pub bytes: Bytes,
+}
+
+/// One run of a connection. It ends when `chunks` is closed, and dropping it disconnects the sender.
 pub(crate) struct Input {
     pub container: Container,
+    /// Its audio is AAC that browsers play, without holes or overlaps.
+    pub copies_audio: bool,
     pub period: InputPeriod,
-    pub chunks: mpsc::Receiver<Bytes>,
+    pub chunks: mpsc::Receiver<Chunk>,
 }
 
 /// When the first and the last chunk of an input arrived. Clones share the end.
@@ -35,7 +53,7 @@ pub(crate) struct InputPeriod {
 
 /// The listener's end of an [`Input`].
 pub(crate) struct InputWriter {
-    chunks: mpsc::Sender<Bytes>,
+    chunks: mpsc::Sender<Chunk>,
     period: InputPeriod,
     written_at: Instant,
 }
@@ -51,19 +69,18 @@ impl Container {
     /// Returns the options with which ffmpeg and ffprobe read this container from standard input.
     pub fn get_input_options(self) -> impl Iterator<Item = &'static str> {
         let options = match self {
-            // The codec headers come first. The whole duration passes only without audio or video.
-            Self::Flv => "-f flv -analyzeduration 2000000",
-            // A sender can connect between two key frames.
-            Self::MpegTs => "-f mpegts -scan_all_pmts 0 -analyzeduration 12000000",
+            Self::Flv => "-f flv",
+            Self::MpegTs => "-f mpegts -scan_all_pmts 0",
         };
+        // The probe ends once it knows each track. The video's key frame can follow 12 s of audio.
         options
             .split(' ')
-            .chain("-probesize 128M -i pipe:0".split(' '))
+            .chain("-analyzeduration 14000000 -probesize 128M -i pipe:0".split(' '))
     }
 }
 
 impl Input {
-    pub fn create(container: Container) -> (InputWriter, Self) {
+    pub fn create(container: Container, copies_audio: bool) -> (InputWriter, Self) {
         let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let period = InputPeriod::start(Instant::now());
         let writer = InputWriter {
@@ -75,6 +92,7 @@ impl Input {
             writer,
             Self {
                 container,
+                copies_audio,
                 period,
                 chunks,
             },
@@ -102,7 +120,7 @@ impl InputPeriod {
 
 impl InputWriter {
     /// Waits while the queue is full. Fails if the run has ended.
-    pub async fn write_chunk(&mut self, chunk: Bytes) -> Result<()> {
+    pub async fn write_chunk(&mut self, chunk: Chunk) -> Result<()> {
         self.written_at = Instant::now();
         let is_queued = match self.chunks.try_send(chunk) {
             Ok(()) => true,

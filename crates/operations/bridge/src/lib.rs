@@ -1,30 +1,41 @@
-//! Receives SRT or RTMP, and pushes each connection to a gateway as one run of CMAF.
+//! Receives SRT or RTMP, and pushes it to a gateway as runs of CMAF.
 //!
-//! A listener yields an [`input::Input`] for each sender. `probe` finds its tracks, `outputs` chooses
-//! ffmpeg's options for them, `run` connects ffmpeg to `upload`, and that holds each fragment in
-//! the `backlog` until a gateway has confirmed it.
+//! A listener reads each sender's frames with `flv` or `ts`. `run_splitter` divides them into runs, and
+//! `feed` writes an [`input::Input`] for each. `probe` finds its tracks, `outputs` chooses ffmpeg's options
+//! for them, and `run` connects ffmpeg to `upload`. That holds each fragment in the `backlog` until a
+//! gateway has confirmed it.
 
 mod backlog;
+mod clock;
 mod engine;
+mod feed;
 mod flv;
+mod frame;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod gateway;
 mod input;
 mod listener;
 mod outputs;
 mod probe;
+mod progress;
+mod report;
 mod rtmp;
 mod run;
+mod run_splitter;
 mod srt;
+mod ts;
 mod upload;
+mod video;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 pub use listener::Listener;
 use tokio::{
     sync::{Semaphore, mpsc, watch},
     task::JoinSet,
-    time::timeout,
+    time::sleep,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -60,7 +71,12 @@ pub async fn run_bridge(
     let backlog = watch::Sender::new(backlog::Backlog::default());
     let converters = Arc::new(Semaphore::new(MAX_CONVERTER_COUNT));
     let (input_sender, mut inputs) = mpsc::channel(1);
-    let start_runs = async {
+    let sink = feed::InputSink {
+        inputs: input_sender,
+        decodes_video: options.encodes_ladder,
+        stop: stop.clone(),
+    };
+    let publish_inputs = async {
         while let Some(input) = inputs.recv().await {
             while runs.try_join_next().is_some() {}
             if backlog.borrow().count_bytes() > MAX_BACKLOG_BYTES {
@@ -75,17 +91,19 @@ pub async fn run_bridge(
                 );
             }
         }
+        runs.join_all().await;
+        Ok(())
     };
-    // Dropping the listener ends each input, so the runs finish by themselves.
+    // After a stop the listener ends each input, so the runs finish by themselves.
+    let publish = async { tokio::try_join!(listener.accept_inputs(sink), publish_inputs) };
+    let expire = async {
+        stop.cancelled().await;
+        sleep(DRAIN_TIMEOUT).await;
+    };
     tokio::select! {
-        result = listener.accept_inputs(input_sender) => result?,
-        () = start_runs => {}
-        () = stop.cancelled() => {}
+        result = publish => result.map(drop),
+        () = expire => bail!(
+            "no gateway confirmed the last media within {DRAIN_TIMEOUT:?} of the stop, so it is lost"
+        ),
     }
-    let is_drained = timeout(DRAIN_TIMEOUT, runs.join_all()).await.is_ok();
-    ensure!(
-        is_drained,
-        "no gateway confirmed the last media within {DRAIN_TIMEOUT:?} of the stop, so it is lost"
-    );
-    Ok(())
 }

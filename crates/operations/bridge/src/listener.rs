@@ -4,9 +4,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::Url;
-use tokio::sync::mpsc;
 
-use crate::{input::Input, rtmp, srt};
+use crate::{feed::InputSink, rtmp, srt};
 
 const DEFAULT_RTMP_PORT: u16 = 1935;
 
@@ -91,15 +90,15 @@ impl Listener {
         })
     }
 
-    /// Returns only if the address cannot be used.
-    pub(crate) async fn accept_inputs(self, inputs: mpsc::Sender<Input>) -> Result<()> {
+    /// Returns after the sink's stop, or fails if the address cannot be used.
+    pub(crate) async fn accept_inputs(self, sink: InputSink) -> Result<()> {
         let Self {
             address, secret, ..
         } = self;
         match self.protocol {
-            Protocol::Rtmp => rtmp::accept_inputs(address, secret, inputs).await,
+            Protocol::Rtmp => rtmp::accept_inputs(address, secret, sink).await,
             Protocol::Srt { latency_ms } => {
-                srt::accept_inputs(address, secret, latency_ms, inputs).await
+                srt::accept_inputs(address, secret, latency_ms, sink).await
             }
         }
         .with_context(|| format!("cannot listen on {address}"))

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 
-use crate::{input::Container, probe::InputTrack};
+use crate::{input::TrackKey, probe::InputTrack};
 
 /// The height and the kbit/s of each rendition of `--ladder`.
 const LADDER: [(u32, u32); 5] = [
@@ -18,11 +18,20 @@ const MAX_AUDIO_TRACK_COUNT: usize = 32;
 const MUXER_OPTIONS: &str = "-f mp4 -frag_duration 333000 -flush_packets 1 -use_editlist 0 \
     -avoid_negative_ts disabled -output_ts_offset 2 \
     -movflags +cmaf+empty_moov+delay_moov+default_base_moof+frag_discont+skip_trailer";
+/// Converts HDR to BT.709, because no player shows 8-bit H.264 as HDR.
+const TONE_MAPPING: &str = "setparams=colorspace=bt2020nc:color_primaries=bt2020,\
+    zscale=t=linear:npl=100,format=gbrpf32le,zscale=p=bt709,tonemap=hable:desat=0,\
+    zscale=t=bt709:m=bt709:r=tv,";
+/// Browsers play samples back to back, so lost ones are replaced by silence to keep lip sync. Other
+/// layouts would need a program config element, which Chromium refuses.
+const AUDIO_FILTERS: &str =
+    "aresample=async=1:min_hard_comp=0.01,aformat=channel_layouts=mono|stereo|5.1";
 
 /// One track of the run.
 #[derive(Debug)]
 pub(crate) struct Output {
     pub name: String,
+    pub source: TrackKey,
     /// What happens to the track, for the log.
     pub description: String,
     /// Separated by spaces. No option has text of the sender.
@@ -32,13 +41,13 @@ pub(crate) struct Output {
 /// Returns the outputs for the first video track and each audio track that has media.
 pub(crate) fn plan_outputs(
     tracks: &[InputTrack],
-    container: Container,
+    copies_audio: bool,
     encodes_ladder: bool,
 ) -> Result<Vec<Output>> {
     let mut outputs = match tracks.iter().find(|track| track.codec_type == "video") {
         Some(video) if video.codec_name.is_empty() => bail!("ffmpeg does not know its video codec"),
         Some(video) if video.height == 0 => bail!(
-            "its {} video began with no key frame for 12 s",
+            "its {} video has no key frame that ffmpeg can read",
             video.codec_name
         ),
         Some(video) if encodes_ladder => plan_ladder(video),
@@ -57,7 +66,7 @@ pub(crate) fn plan_outputs(
                 audio.index
             );
         } else {
-            outputs.push(plan_audio(audio, container, index, &outputs));
+            outputs.push(plan_audio(audio, copies_audio, index, &outputs));
         }
     }
     for track in tracks
@@ -84,6 +93,7 @@ fn plan_video_copy(video: &InputTrack) -> Result<Output> {
     };
     Ok(Output {
         name: "video".into(),
+        source: video.get_key(),
         description: format!("{} {}p, copied", video.codec_name, video.height),
         options: format!(
             "-map 0:{} -c copy -tag:v {tag} {MUXER_OPTIONS}+frag_keyframe",
@@ -93,17 +103,26 @@ fn plan_video_copy(video: &InputTrack) -> Result<Output> {
 }
 
 /// The highest rendition has the input's height, up to that of the ladder.
+///
+/// The frame rate can rise after the probe. With a time base from that rate ffmpeg would drop frames,
+/// and with `force-cfr` x264 would exceed the bit rate.
 fn plan_ladder(video: &InputTrack) -> Vec<Output> {
     let top_index = LADDER
         .iter()
         .rposition(|&(height, _)| height >= video.height & !1);
+    let tone_mapping = match &*video.color_transfer {
+        "smpte2084" | "arib-std-b67" => TONE_MAPPING,
+        _ => "",
+    };
     let plan_rendition = |&(height, kbit_per_s): &(u32, u32)| {
         let height = height.min(video.height) & !1;
         Output {
             name: format!("{height}p"),
+            source: video.get_key(),
             description: format!("{} to h264 at {kbit_per_s} kbit/s", video.codec_name),
             options: format!(
-                "-map 0:{} -vf yadif=deint=interlaced,scale=-2:{height},format=yuv420p -vsync vfr \
+                "-map 0:{} -vf yadif=deint=interlaced,scale=-2:{height},{tone_mapping}format=yuv420p \
+                 -fps_mode vfr -enc_time_base 1:90000 -x264-params force-cfr=0 \
                  -c:v libx264 -preset veryfast -tune zerolatency -b:v {kbit_per_s}k \
                  -maxrate {kbit_per_s}k -bufsize {kbit_per_s}k -g 1000 -sc_threshold 0 \
                  -force_key_frames expr:gte(t,if(n_forced,prev_forced_t+1.999,0)) {MUXER_OPTIONS}+frag_keyframe",
@@ -120,7 +139,7 @@ fn plan_ladder(video: &InputTrack) -> Vec<Output> {
 /// A language names a track, so that the name survives a change of the tracks' order.
 fn plan_audio(
     audio: &InputTrack,
-    container: Container,
+    copies_audio: bool,
     audio_index: usize,
     outputs: &[Output],
 ) -> Output {
@@ -135,17 +154,17 @@ fn plan_audio(
         name += &format!("{}", audio_index + 1);
     }
     let kbit_per_s = (96 * audio.channels).min(384);
-    let (treatment, codec_options) = match (container, &*audio.codec_name) {
-        (Container::Flv, "aac") => ("copied", "-c copy -tag:a mp4a".into()),
-        // Any frame in MPEG-TS can change the channels or the sample rate, which CMAF states only once.
-        // Browsers play samples back to back, so lost ones are replaced by silence to keep lip sync.
-        _ => (
+    // Any frame in MPEG-TS can change the channels or the sample rate, which CMAF states only once.
+    let (treatment, codec_options) = match copies_audio {
+        true => ("copied", "-c copy -tag:a mp4a".into()),
+        false => (
             "encoded as aac",
-            format!("-af aresample=async=1:min_hard_comp=0.01 -c:a aac -b:a {kbit_per_s}k"),
+            format!("-af {AUDIO_FILTERS} -c:a aac -b:a {kbit_per_s}k"),
         ),
     };
     Output {
         name,
+        source: audio.get_key(),
         description: format!("{}, {treatment}", audio.codec_name),
         options: format!("-map 0:{} {codec_options} {MUXER_OPTIONS}", audio.index),
     }
@@ -159,7 +178,7 @@ mod tests {
 
     fn list_names(tracks: Value, encodes_ladder: bool) -> Result<Vec<String>> {
         let tracks: Vec<InputTrack> = serde_json::from_value(tracks).unwrap();
-        let outputs = plan_outputs(&tracks, Container::MpegTs, encodes_ladder)?;
+        let outputs = plan_outputs(&tracks, false, encodes_ladder)?;
         Ok(outputs.into_iter().map(|output| output.name).collect())
     }
 
@@ -189,12 +208,12 @@ mod tests {
     }
 
     #[test]
-    fn aac_is_copied_only_from_a_container_whose_changes_start_a_run() {
+    fn aac_is_copied_only_if_the_input_allows_it() {
         let track = json!({"codec_type": "audio", "codec_name": "aac", "channels": 2});
         let tracks = [serde_json::from_value(track).unwrap()];
-        for (container, is_copied) in [(Container::Flv, true), (Container::MpegTs, false)] {
-            let outputs = plan_outputs(&tracks, container, false).unwrap();
-            assert_eq!(outputs[0].options.contains("-c copy"), is_copied);
+        for copies_audio in [true, false] {
+            let outputs = plan_outputs(&tracks, copies_audio, false).unwrap();
+            assert_eq!(outputs[0].options.contains("-c copy"), copies_audio);
         }
     }
 

@@ -2,11 +2,11 @@
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use livetier_cmaf::Splitter;
+use livetier_cmaf::{Item, Splitter};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::watch,
@@ -28,18 +28,21 @@ pub(crate) struct TrackUpload<'a> {
     pub path: String,
     /// How many tracks of the run the stream is not known to refuse.
     pub usable_track_count: &'a AtomicUsize,
+    /// Set at each output of ffmpeg.
+    pub has_output: &'a AtomicBool,
 }
 
 /// The reasons for which a gateway has refused uploads of a track.
 pub(crate) type Reasons = BTreeSet<String>;
 
 impl TrackUpload<'_> {
-    /// Uploads the CMAF track that `socket` supplies. Fails if the run cannot continue.
+    /// Uploads the CMAF track that `socket` supplies. Fails if the run's other uploads are useless too.
+    /// The inner result fails if only the output of ffmpeg has.
     pub async fn upload_track(
         &self,
         socket: impl AsyncRead + Unpin,
         gateways: impl Gateways,
-    ) -> Result<Reasons> {
+    ) -> Result<Result<Reasons>> {
         let ended = CancellationToken::new();
         // What is queued is uploaded even if reading fails.
         let read_items = async {
@@ -49,14 +52,16 @@ impl TrackUpload<'_> {
         };
         let (read_result, reasons) =
             tokio::try_join!(read_items, self.send_batches(gateways, &ended))?;
-        read_result.map(|()| reasons)
+        Ok(read_result.map(|()| reasons))
     }
 
     async fn queue_items(&self, mut socket: impl AsyncRead + Unpin) -> Result<()> {
         let (mut splitter, mut buffer) = (Splitter::default(), vec![0; 64 << 10]);
+        let mut has_fragment = false;
         loop {
             let length = socket.read(&mut buffer).await?;
             if length == 0 {
+                ensure!(has_fragment, "ffmpeg has written no media");
                 return Ok(splitter.check_end()?);
             }
             if self.backlog.borrow().count_track_bytes(self.track_id) > MAX_QUEUED_BYTES {
@@ -67,6 +72,8 @@ impl TrackUpload<'_> {
             }
             splitter.push_bytes(&buffer[..length]);
             while let Some(item) = splitter.poll_item()? {
+                has_fragment |= matches!(item, Item::Fragment(_));
+                self.has_output.store(true, Ordering::Relaxed);
                 (self.backlog)
                     .send_modify(|backlog| backlog.push_item(self.track_id, item, Instant::now()));
             }
@@ -165,8 +172,9 @@ mod tests {
                 track_id: TrackId { run_id, index },
                 path: path.into(),
                 usable_track_count: &track_count,
+                has_output: &AtomicBool::default(),
             };
-            upload.upload_track(TRACK, RefusingGateway).await
+            upload.upload_track(TRACK, RefusingGateway).await?
         });
         Ok(try_join_all(uploads).await?.into_iter().flatten().collect())
     }

@@ -1,30 +1,43 @@
 //! Receives SRT through ffmpeg, which passes the payload on unchanged. It takes one sender at a time.
 
+mod relay;
+
 use std::{
-    net::{SocketAddr, UdpSocket},
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use tokio::{process::Command, sync::mpsc, time::timeout};
-use tokio_util::io::ReaderStream;
+use socket2::SockRef;
+use tokio::{
+    net::UdpSocket,
+    process::{ChildStdout, Command},
+    time::timeout,
+};
+use tokio_util::{io::ReaderStream, task::AbortOnDropHandle};
 
 use crate::{
     engine::{build_command, log_errors},
-    input::{Container, Input},
+    feed::{Feed, InputSink},
+    input::Container,
+    ts::TsReader,
 };
 
 /// A sender that sends nothing for this long is disconnected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits the rate of restarts if ffmpeg fails at once.
 const RESTART_DELAY: Duration = Duration::from_millis(50);
+/// As much as libsrt asks for. The kernel can limit it.
+const RECEIVE_BUFFER_BYTES: usize = 12 << 20;
 
+/// Returns when the sink has stopped, and the sender's run has ended.
 pub(crate) async fn accept_inputs(
     address: SocketAddr,
     passphrase: Option<String>,
     latency_ms: u32,
-    inputs: mpsc::Sender<Input>,
+    sink: InputSink,
 ) -> Result<()> {
     let protocols = build_command("ffmpeg")?.arg("-protocols").output().await?;
     let protocols = String::from_utf8_lossy(&protocols.stdout);
@@ -32,28 +45,54 @@ pub(crate) async fn accept_inputs(
         protocols.split_whitespace().any(|name| name == "srt"),
         "this ffmpeg was built without libsrt"
     );
-    loop {
-        drop(UdpSocket::bind(address)?);
-        let mut receiver = build_receiver(address, passphrase.as_deref(), latency_ms)?.spawn()?;
+    let socket = Arc::new(UdpSocket::bind(address).await?);
+    SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    while !sink.stop.is_cancelled() {
+        let local_address = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+            .await?
+            .local_addr()?;
+        let mut receiver =
+            build_receiver(local_address, passphrase.as_deref(), latency_ms)?.spawn()?;
+        let latency = Duration::from_millis(latency_ms.into());
+        let relay = relay::relay_datagrams(socket.clone(), local_address, latency);
+        // Its own task keeps it from waiting for the parser.
+        let mut relay = AbortOnDropHandle::new(tokio::spawn(relay));
         tracing::info!("listening on srt://{address}");
         let stdout = receiver.stdout.take().expect("stdout is a pipe");
-        let mut chunks = ReaderStream::with_capacity(stdout, 64 << 10);
         let stderr = receiver.stderr.take().expect("stderr is a pipe");
         tokio::spawn(log_errors(stderr, describe_error));
-        if let Some(mut chunk) = chunks.next().await {
-            tracing::info!("a sender has connected");
-            let (mut writer, input) = Input::create(Container::MpegTs);
-            inputs.send(input).await?;
-            while writer.write_chunk(chunk?).await.is_ok()
-                && let Ok(Some(next)) = timeout(IDLE_TIMEOUT, chunks.next()).await
-            {
-                chunk = next;
-            }
-            tracing::info!("the sender is disconnected");
+        tokio::select! {
+            error = &mut relay => return Err(error?.into()),
+            result = receive_media(stdout, &sink) => if let Err(error) = result {
+                tracing::warn!("closed the sender's connection: {error:#}");
+            },
         }
         receiver.kill().await?;
         tokio::time::sleep(RESTART_DELAY).await;
     }
+    Ok(())
+}
+
+async fn receive_media(stdout: ChildStdout, sink: &InputSink) -> Result<()> {
+    let chunks = ReaderStream::with_capacity(stdout, 64 << 10).take_until(sink.stop.cancelled());
+    let mut chunks = std::pin::pin!(chunks);
+    let Some(mut chunk) = chunks.next().await else {
+        return Ok(());
+    };
+    tracing::info!("a sender has connected");
+    let (mut reader, mut feed) = (TsReader::default(), Feed::new(Container::MpegTs, sink));
+    loop {
+        let events = reader
+            .read_bytes(&chunk?)
+            .context("the input is unusable")?;
+        feed.write_events(events).await?;
+        match timeout(IDLE_TIMEOUT, chunks.next()).await {
+            Ok(Some(next)) => chunk = next,
+            Ok(None) | Err(_) => break,
+        }
+    }
+    tracing::info!("the sender is disconnected");
+    feed.finish(reader.finish()).await
 }
 
 fn build_receiver(
