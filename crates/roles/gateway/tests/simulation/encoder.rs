@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::media::{
     AUDIO_FRAME_TICKS, AUDIO_TIMESCALE, FragmentHeader, SECOND_US, SampleId, VIDEO_TIMESCALE,
-    build_fragment, build_section,
+    build_overlapping_fragment, build_section,
 };
 
 /// The Unix time at virtual time 0. It is a multiple of every sample and segment duration.
@@ -51,6 +51,22 @@ pub struct RunSettings {
     pub delivery: Delivery,
     pub has_styp: bool,
     pub has_manifest: bool,
+    pub irregularities: Irregularities,
+}
+
+/// What sets a run apart from one with a fixed ladder and evenly rising timestamps.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Irregularities {
+    /// The tracks are called `stream0` and so on, so another ladder shifts their names.
+    pub has_indexed_names: bool,
+    /// A locked run's segments count from its own start, as with ffmpeg's `-output_ts_offset`.
+    pub has_own_grid: bool,
+    /// For how long the video, and the audio, start after the run.
+    pub start_delays_us: [i64; 2],
+    /// The first segment, counted from 0, whose timestamps are shifted in all tracks, and the shift.
+    pub jump_us: Option<(i64, i64)>,
+    /// The last sample of each fragment with a multiple of this index is declared twice as long.
+    pub overlap_interval: Option<usize>,
 }
 
 pub struct Run {
@@ -59,12 +75,18 @@ pub struct Run {
 }
 
 pub struct Track {
+    /// The same in each run, whatever its ladder.
+    pub role: &'static str,
     pub name: &'static str,
     pub section: Bytes,
     pub timescale: i64,
     pub sample_ticks: i64,
     /// The decode time of sample 0.
-    pub first_ticks: i64,
+    first_ticks: i64,
+    /// By how much the declared duration of a sample can exceed the true one.
+    pub overlap_ticks: i64,
+    /// The first sample whose decode time is shifted, and the shift.
+    jump_ticks: (usize, i64),
     pub samples: Vec<SampleId>,
     pub fragments: Vec<EncodedFragment>,
 }
@@ -201,6 +223,24 @@ impl Run {
         }
     }
 
+    /// When the last track that starts late has begun, and the timestamps have jumped.
+    pub fn get_regular_time_us(&self) -> i64 {
+        let irregularities = &self.settings.irregularities;
+        let track_count = match irregularities.start_delays_us {
+            [0, 0] => 1,
+            _ => self.tracks.len(),
+        };
+        let times_us = self.tracks[..track_count].iter().filter_map(|track| {
+            Some(
+                track
+                    .fragments
+                    .get(track.find_fragment(track.jump_ticks.0))?
+                    .due_time_us,
+            )
+        });
+        times_us.max().unwrap()
+    }
+
     /// When the process sends its last byte.
     pub fn get_stop_time_us(&self) -> i64 {
         self.settings.capture_us.end + self.settings.input_delay_us
@@ -232,7 +272,7 @@ impl Run {
 
     fn build_manifest(&self) -> Bytes {
         let settings = &self.settings;
-        let start_time_us = match settings.is_locked {
+        let start_time_us = match settings.is_locked && !settings.irregularities.has_own_grid {
             true => 0,
             false => START_UNIX_TIME_US + settings.capture_us.start + settings.input_delay_us,
         };
@@ -252,8 +292,8 @@ impl Run {
 }
 
 impl Track {
-    fn encode(settings: &RunSettings, track_index: usize, name: &'static str) -> Self {
-        let is_video = name.starts_with('v');
+    fn encode(settings: &RunSettings, track_index: usize, role: &'static str) -> Self {
+        let (is_video, irregularities) = (role.starts_with('v'), &settings.irregularities);
         let (timescale, sample_ticks) = match is_video {
             true => (VIDEO_TIMESCALE, VIDEO_TIMESCALE / settings.frames_per_s),
             false => (AUDIO_TIMESCALE, AUDIO_FRAME_TICKS),
@@ -262,14 +302,31 @@ impl Track {
         let (segment_ticks, capture_us) = (to_ticks(settings.segment_us), &settings.capture_us);
         // Ticks count from `zero_time_us`. A locked encoder starts at a segment boundary.
         let (zero_time_us, epoch_ticks, first_segment) = match settings.is_locked {
+            true if irregularities.has_own_grid => {
+                let start_ms = divide_rounding_up(capture_us.start, 1000);
+                let epoch_ms = START_UNIX_TIME_US / 1000 + start_ms;
+                (start_ms * 1000, epoch_ms * (timescale / 1000), 0)
+            }
             true => (
                 0,
                 START_UNIX_TIME_US / SECOND_US * timescale,
                 divide_rounding_up(capture_us.start, settings.segment_us),
             ),
-            false => (capture_us.start, 0, 0),
+            // A jump back must leave the times positive.
+            false => {
+                let jump_us = irregularities.jump_us.map_or(0, |(_, jump_us)| jump_us);
+                (capture_us.start, to_ticks((-jump_us).max(0)), 0)
+            }
         };
-        let first_frame = divide_rounding_up(first_segment * segment_ticks, sample_ticks);
+        let delay_ticks = to_ticks(irregularities.start_delays_us[usize::from(!is_video)]);
+        let first_frame =
+            divide_rounding_up(first_segment * segment_ticks + delay_ticks, sample_ticks);
+        let (jump_segment, jump_us) = irregularities.jump_us.unwrap_or_default();
+        let jump_frame = divide_rounding_up(jump_segment * segment_ticks, sample_ticks);
+        let jump_ticks = (
+            (jump_frame - first_frame).max(0) as usize,
+            to_ticks(jump_us),
+        );
         let get_time_us = |frame: i64| zero_time_us + frame * sample_ticks * SECOND_US / timescale;
         let get_segment = |frame: i64| frame * sample_ticks / segment_ticks;
         let key_frame_ticks = segment_ticks / settings.key_frames_per_segment;
@@ -279,7 +336,9 @@ impl Track {
             track: track_index,
             index,
             capture_time_us: get_time_us(frame),
-            is_key_frame: !is_video || frame * sample_ticks % key_frame_ticks < sample_ticks,
+            is_key_frame: !is_video
+                || index == 0
+                || frame * sample_ticks % key_frame_ticks < sample_ticks,
         }));
 
         let mut fragments = Vec::<EncodedFragment>::new();
@@ -303,21 +362,31 @@ impl Track {
                 (fragments.last()).is_none_or(|last| last.segment_number != segment_number);
             let header = FragmentHeader {
                 sequence_number: fragments.len() as u32 + 1,
-                start_ticks: epoch_ticks + frame * sample_ticks,
+                start_ticks: epoch_ticks
+                    + frame * sample_ticks
+                    + jump_ticks.1 * i64::from(start >= jump_ticks.0),
                 sample_ticks,
                 has_styp: settings.has_styp && starts_segment,
             };
+            let has_overlap = (irregularities.overlap_interval)
+                .is_some_and(|interval| (fragments.len() + 1).is_multiple_of(interval));
             fragments.push(EncodedFragment {
                 segment_number,
                 samples: start..end,
-                bytes: build_fragment(&header, &samples[start..end]),
+                bytes: build_overlapping_fragment(&header, &samples[start..end], has_overlap),
                 due_time_us: get_time_us(due_frame).min(capture_us.end) + settings.input_delay_us,
             });
             start = end;
         }
         samples.truncate(start);
         Self {
-            name,
+            role,
+            name: match irregularities.has_indexed_names {
+                true => ["stream0", "stream1", "stream2"][track_index],
+                false => role,
+            },
+            jump_ticks,
+            overlap_ticks: irregularities.overlap_interval.map_or(0, |_| sample_ticks),
             section: build_section(is_video, 2 * settings.section_variant + track_index as u32),
             timescale,
             sample_ticks,
@@ -325,6 +394,12 @@ impl Track {
             samples,
             fragments,
         }
+    }
+
+    /// Returns the decode time that the encoder states for the sample `index`.
+    pub fn get_decode_ticks(&self, index: usize) -> i64 {
+        let jump_ticks = self.jump_ticks.1 * i64::from(index >= self.jump_ticks.0);
+        self.first_ticks + index as i64 * self.sample_ticks + jump_ticks
     }
 
     pub fn get_sample_duration_us(&self) -> i64 {

@@ -19,16 +19,27 @@ use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};
 
 use properties::{Coverage, Scope, Violation, check_history, prove_first_confusion};
 use rayon::prelude::*;
-use scenario::Scenario;
+use scenario::{FIRST_IRREGULAR_SEED, FIRST_OVERLAPPING_SEED, Scenario};
 
-const DEFAULT_SEEDS: Range<u64> = 0..250;
+const DEFAULT_SEED_COUNT: u64 = 250;
 const SEEDS_VARIABLE: &str = "LIVETIER_SIMULATION_SEEDS";
 /// The number of seeds that the report lists for each kind of violation.
 const MAX_LISTED_SEEDS: usize = 32;
 
 #[test]
 fn named_runs_keep_all_properties() {
-    run_seeds(true, Scope::All);
+    run_seeds(0, true, Scope::All);
+}
+
+#[test]
+fn irregular_runs_keep_all_properties() {
+    run_seeds(FIRST_IRREGULAR_SEED, true, Scope::All);
+}
+
+#[test]
+#[ignore = "overlaps and steps back beside other faults fail for some seeds: see docs/known-issues.md"]
+fn overlapping_runs_keep_all_properties() {
+    run_seeds(FIRST_OVERLAPPING_SEED, true, Scope::All);
 }
 
 #[test]
@@ -53,7 +64,7 @@ fn seeds_that_have_failed_with_run_names_pass() {
 
 #[test]
 fn runs_at_a_fixed_url_keep_the_safety_properties() {
-    run_seeds(false, Scope::Safety);
+    run_seeds(0, false, Scope::Safety);
 }
 
 /// Each of these has given media another run's section or source, or has published a late copy of a run.
@@ -87,12 +98,15 @@ fn assert_safety_at_a_fixed_url(seeds: &[u64]) {
 #[test]
 #[ignore = "properties 4 to 6 fail for some seeds: see docs/known-issues.md"]
 fn runs_at_a_fixed_url_keep_all_properties() {
-    run_seeds(false, Scope::All);
+    run_seeds(0, false, Scope::All);
 }
 
-fn run_seeds(has_run_names: bool, scope: Scope) {
+/// The default seeds count from `first_seed`.
+fn run_seeds(first_seed: u64, has_run_names: bool, scope: Scope) {
     let selection = std::env::var(SEEDS_VARIABLE).ok();
-    let seeds = selection.as_deref().map_or(DEFAULT_SEEDS, parse_seeds);
+    let seeds = selection
+        .as_deref()
+        .map_or(first_seed..first_seed + DEFAULT_SEED_COUNT, parse_seeds);
     let is_traced = seeds.end - seeds.start == 1;
     let results = (seeds.clone().into_par_iter())
         .map(|seed| (seed, run_seed(seed, has_run_names, scope, is_traced)));
@@ -132,9 +146,14 @@ fn run_seeds(has_run_names: bool, scope: Scope) {
     }
     let is_covered = match scope {
         Scope::Safety => coverage.confirmed_samples > 0 && coverage.published_samples > 0,
-        Scope::All => {
-            coverage.required_samples > 0 && coverage.switches > 0 && coverage.resumptions > 0
-        }
+        Scope::All => [
+            coverage.required_samples,
+            coverage.switches,
+            coverage.resumptions,
+            coverage.advances,
+        ]
+        .iter()
+        .all(|&count| count > 0),
     };
     assert!(is_covered || selection.is_some(), "a property had no case");
 }

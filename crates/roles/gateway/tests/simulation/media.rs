@@ -105,12 +105,27 @@ pub struct FragmentHeader {
 }
 
 pub fn build_fragment(header: &FragmentHeader, samples: &[SampleId]) -> Bytes {
-    let moof_bytes = 96 + 4 * samples.len() as u32;
-    let mut trun = vec![0x401, samples.len() as u32, moof_bytes + 8];
-    trun.extend(samples.iter().map(|sample| match sample.is_key_frame {
-        true => SYNC_FLAGS,
-        false => NON_SYNC_FLAGS,
-    }));
+    build_overlapping_fragment(header, samples, false)
+}
+
+/// With `has_overlap`, the last sample is declared with twice its duration.
+pub fn build_overlapping_fragment(
+    header: &FragmentHeader,
+    samples: &[SampleId],
+    has_overlap: bool,
+) -> Bytes {
+    let has_durations = u32::from(has_overlap);
+    let moof_bytes = 96 + 4 * (1 + has_durations) * samples.len() as u32;
+    let flags = 0x401 | has_durations << 8;
+    let mut trun = vec![flags, samples.len() as u32, moof_bytes + 8];
+    for (index, sample) in samples.iter().enumerate() {
+        let duration = header.sample_ticks as u32 * (1 + u32::from(index + 1 == samples.len()));
+        trun.extend(has_overlap.then_some(duration));
+        trun.push(match sample.is_key_frame {
+            true => SYNC_FLAGS,
+            false => NON_SYNC_FLAGS,
+        });
+    }
     let tfhd = [0x2_0018, 1, header.sample_ticks as u32, SampleId::BYTES];
     let ticks = header.start_ticks;
     let tfdt = [1 << 24, (ticks >> 32) as u32, ticks as u32];

@@ -5,10 +5,15 @@ use std::ops::Range;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use crate::{
-    encoder::{Content, Delivery, Run, RunSettings, Track, Upload},
+    encoder::{Content, Delivery, Irregularities, Run, RunSettings, Track, Upload},
     history::OperationKind,
     media::{SECOND_US, SampleId},
 };
+
+/// From this seed on, runs differ in their ladders, and have [`Irregularities`].
+pub const FIRST_IRREGULAR_SEED: u64 = 1_000_000_000;
+/// From this seed on, those include overlaps, and timestamps that step back.
+pub const FIRST_OVERLAPPING_SEED: u64 = 2_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topology {
@@ -82,6 +87,7 @@ pub struct Scenario {
 impl Scenario {
     pub fn generate(seed: u64, has_run_names: bool) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
+        let mut irregular = (seed >= FIRST_IRREGULAR_SEED).then(|| SmallRng::seed_from_u64(!seed));
         let topology = choose_value(
             &mut random,
             [
@@ -92,6 +98,12 @@ impl Scenario {
             ],
         );
         let segment_us = choose_value(&mut random, [SECOND_US, 2 * SECOND_US]);
+        let has_long_segments = (irregular.as_mut()).is_some_and(|random| random.random_bool(0.2));
+        let segment_us = if has_long_segments {
+            4 * SECOND_US
+        } else {
+            segment_us
+        };
         let faults_end_us = choose_value(&mut random, [8, 12, 12, 20]) * SECOND_US;
         let scenario = Self {
             topology,
@@ -114,6 +126,8 @@ impl Scenario {
         };
         let mut generator = Generator {
             random,
+            irregular,
+            has_overlaps: seed >= FIRST_OVERLAPPING_SEED,
             scenario,
             faults_end_us,
         };
@@ -141,14 +155,14 @@ impl Scenario {
         )
     }
 
-    /// Returns when the last fault ends. The start and the stop of a run count as faults.
+    /// Returns when the last fault ends. The start, the stop and the jump of a run count as faults.
     pub fn get_faults_end_us(&self) -> i64 {
         let node_times_us = self.faults.iter().map(|fault| fault.interval_us.end);
         // A lost or cut request leaves a hole up to the end of its segment.
         let upload_times_us = (self.upload_faults.iter())
             .map(|(times_us, _)| times_us.end.max(times_us.start + self.segment_us));
         let run_times_us = self.runs.iter().map(|run| match run.settings.is_final {
-            true => run.tracks[0].fragments[0].due_time_us,
+            true => run.get_regular_time_us(),
             false => run.get_stop_time_us(),
         });
         (node_times_us
@@ -199,6 +213,9 @@ impl Scenario {
 
 struct Generator {
     random: SmallRng,
+    /// Draws the [`Irregularities`] and the ladders, so that the other seeds keep their scenarios.
+    irregular: Option<SmallRng>,
+    has_overlaps: bool,
     scenario: Scenario,
     /// No fault begins or lasts after this time.
     faults_end_us: i64,
@@ -243,6 +260,10 @@ impl Generator {
             delivery,
             has_styp: random.random_bool(0.5),
             has_manifest: delivery != Delivery::LongRequest && random.random_bool(0.7),
+            irregularities: Irregularities {
+                has_indexed_names: (self.irregular.as_mut()).is_some_and(|random| random.random()),
+                ..Irregularities::default()
+            },
         };
         if let Topology::OneEncoder | Topology::OneEncoderOnTwoGateways = topology {
             return self.add_encoder(template, false);
@@ -281,7 +302,15 @@ impl Generator {
             settings.is_final = end_us == self.scenario.end_us;
             settings.finishes_requests = settings.is_final || random.random_bool(0.3);
             settings.section_variant = choose_value(random, [0, settings.id as u32]);
-            self.scenario.runs.push(Run::new(settings.clone()));
+            let mut run = settings.clone();
+            if let Some(random) = self.irregular.as_mut().filter(|_| !run.reuses_name) {
+                add_irregularities(&mut run, random, self.faults_end_us);
+            }
+            // A step back makes two sources, which the log must be able to publish in any order.
+            let may_step_back = self.has_overlaps && !self.scenario.has_random_planner;
+            (run.irregularities.jump_us).take_if(|(_, jump_us)| *jump_us < 0 && !may_step_back);
+            (run.irregularities.overlap_interval).take_if(|_| !self.has_overlaps);
+            self.scenario.runs.push(Run::new(run));
             if is_last {
                 return;
             }
@@ -487,6 +516,29 @@ impl Fault {
             && stops_process(other)
             && self.get_gateway() == other.get_gateway()
             && self.overlaps(&other.interval_us)
+    }
+}
+
+/// Changes the ladder and the timestamps of one run, before `faults_end_us`.
+fn add_irregularities(settings: &mut RunSettings, random: &mut SmallRng, faults_end_us: i64) {
+    if random.random_bool(0.5) {
+        settings.video_track_count = choose_value(random, [0, 1, 1, 2, 2]);
+        settings.has_audio = settings.video_track_count == 0 || random.random_bool(0.8);
+    }
+    let (capture_us, irregularities) = (&settings.capture_us, &mut settings.irregularities);
+    let duration_us = capture_us.end.min(faults_end_us) - capture_us.start;
+    irregularities.has_own_grid = random.random_bool(0.3);
+    if settings.video_track_count > 0 && settings.has_audio && random.random_bool(0.4) {
+        let delay_us = random.random_range(0..duration_us.clamp(1, 3 * settings.segment_us));
+        irregularities.start_delays_us[random.random_range(0..2)] = delay_us;
+    }
+    if !settings.is_locked && duration_us > settings.segment_us && random.random_bool(0.25) {
+        let segment = random.random_range(1..=duration_us / settings.segment_us);
+        let jump_s = choose_value(random, [-500, -30, 3, 30, 600]);
+        irregularities.jump_us = Some((segment, jump_s * SECOND_US));
+    }
+    if random.random_bool(0.15) {
+        irregularities.overlap_interval = Some(random.random_range(2..12));
     }
 }
 

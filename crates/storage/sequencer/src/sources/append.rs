@@ -19,6 +19,8 @@ const MAX_SECTION_BYTES: usize = 32 << 20;
 const MAX_PART_DURATION_US: u64 = 30_499_999;
 /// Gateways send a heartbeat every 250 ms, so a longer pause in all their requests is an outage.
 const MIN_OUTAGE_US: i64 = 600_000;
+/// A backlog has shrunk when the age of its oldest media has fallen by this much.
+const MIN_DRAIN_US: i64 = 1_000_000;
 
 impl Sequencer {
     /// Records the parts and the watermark of `request`. Returns whether it stored a part.
@@ -80,7 +82,13 @@ impl Sequencer {
         if is_stored {
             entry.assign_events(request);
         }
-        entry.record_report(request, is_complete, now_us, self.clock_ms);
+        entry.record_report(
+            request,
+            is_complete,
+            now_us,
+            self.clock_ms,
+            self.rule_version,
+        );
         Ok(is_stored)
     }
 
@@ -170,6 +178,7 @@ impl StreamSources {
         is_complete: bool,
         now_us: i64,
         clock_ms: u64,
+        rule_version: RuleVersion,
     ) {
         let times_us = self.gateways.values().map(|report| report.received_at_us);
         let previous_us = times_us.max().unwrap_or(0);
@@ -177,11 +186,21 @@ impl StreamSources {
             (self.unreachable_at_us, self.reachable_at_us) = (previous_us, now_us);
         }
         let report: &mut GatewayReport = self.gateways.entry(request.gateway.clone()).or_default();
+        let has_returned = now_us - report.received_at_us > MIN_OUTAGE_US;
         (report.received_at_us, report.clock_ms) = (now_us, clock_ms);
         let step_us = (request.clock_step_us.as_ref()).map(|step_us| (step_us.start, step_us.end));
         report.clock_step_us = report.clock_step_us.max(step_us);
         if is_complete {
             report.complete_at_us = report.complete_at_us.max(request.complete_at_us);
+        }
+        if rule_version >= RuleVersion::V4 {
+            let age_us = now_us - report.complete_at_us;
+            report.drain_us = Some(match report.drain_us {
+                Some((time_us, peak_us)) if !has_returned && peak_us - age_us < MIN_DRAIN_US => {
+                    (time_us, peak_us.max(age_us))
+                }
+                _ => (now_us, age_us),
+            });
         }
         if request.sent_at_us >= report.sent_at_us {
             (report.sent_at_us, report.is_idle) = (request.sent_at_us, request.is_idle);

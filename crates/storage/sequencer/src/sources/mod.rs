@@ -94,6 +94,9 @@ pub struct GatewayReport {
     clock_ms: u64,
     /// The start and the end of the latest [`AppendRequest::clock_step_us`].
     clock_step_us: Option<(i64, i64)>,
+    /// When the gateway last returned, or its backlog last shrank, and the backlog's largest age since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    drain_us: Option<(i64, i64)>,
 }
 
 impl Sequencer {

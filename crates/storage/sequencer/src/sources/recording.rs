@@ -146,6 +146,11 @@ impl Recording {
         self.last_removed.map(|part| part.last_sample.time_us)
     }
 
+    /// Whether media is missing between two stored parts.
+    pub(super) fn has_hole(&self) -> bool {
+        self.range_starts_us.last() > self.parts.front().map(|part| &part.start_us)
+    }
+
     pub(super) fn count_section_bytes(&self) -> usize {
         let sections = self.sections.values();
         sections.map(|section| section.bytes.len()).sum()

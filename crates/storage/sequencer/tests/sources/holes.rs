@@ -249,3 +249,43 @@ fn rendition_rejoins_its_segment_at_a_key_frame() {
         assert_eq!(fixture.count_unpublished(), expected_count);
     }
 }
+
+#[test]
+fn track_that_trails_long_bursts_gets_no_gaps() {
+    for burst_s in [4, 6, 8, 10] {
+        let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..48_000)]);
+        fixture.delay_uploads(|upload| {
+            let burst_us = burst_s * SECOND;
+            let is_video = upload.description.name != "a0";
+            (burst_us - upload.part.end_us % burst_us) % burst_us
+                + 600_000 * i64::from(is_video)
+                + (upload.part.end_us - 1) % burst_us / 1000
+        });
+        fixture.run_until(52 * SECOND);
+        assert_eq!(
+            fixture.count_unpublished(),
+            0,
+            "{burst_s}: {}",
+            fixture.describe_track("v0")
+        );
+    }
+}
+
+#[test]
+fn long_backlog_of_the_first_gateway_of_a_run_is_awaited() {
+    let [first, second] =
+        [("g1", 100 * SECOND..i64::MAX), ("g2", 0..100 * SECOND)].map(|(gateway, hole_us)| {
+            create_encoder("A", gateway, 0..140_000)
+                .edit_tracks("", |track| track.holes.push(hole_us.clone()))
+        });
+    let mut fixture = Fixture::new(&[first, second]);
+    fixture.outages = vec![("g1", 6 * SECOND..135 * SECOND), ("g2", 0..135 * SECOND)];
+    fixture.upload_interval_us = Some(("g1", 30_000));
+    fixture.run_until(170 * SECOND);
+    assert_eq!(
+        fixture.count_unpublished(),
+        0,
+        "{}",
+        fixture.describe_track("v0")
+    );
+}

@@ -270,3 +270,46 @@ fn language_that_follows_the_first_segment_decides_the_track() {
         assert_formats_match(&fixture);
     }
 }
+
+#[test]
+fn other_language_under_the_same_name_is_another_track() {
+    let runs = [
+        ("A", "eng"),
+        ("B", "spa"),
+        ("C", "fra"),
+        ("D", "spa"),
+        ("E", "eng"),
+    ];
+    let encoders = (runs.into_iter().zip(0..))
+        .map(|((id, language), index)| create_ladder(id, index * 13_000, &["640x360", language]));
+    let fixture = run_encoders(&Vec::from_iter(encoders), 66);
+    let tracks = fixture.get_stream().definition.tracks.iter();
+    assert_eq!(
+        Vec::from_iter(tracks.map(|track| &track.name)),
+        ["0", "1", "1-audio", "1-fra"]
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert_formats_match(&fixture);
+}
+
+#[test]
+fn track_that_was_added_under_an_alias_is_continued_under_its_next_name() {
+    let encoders = [
+        create_ladder("A", 0, &["640x360", "320x180"]),
+        create_ladder("B", 13_000, &["640x360", "eng"]),
+        create_ladder("C", 26_000, &["640x360", "320x180", "eng"]),
+    ];
+    let fixture = run_encoders(&encoders, 39);
+    assert_eq!(fixture.get_stream().definition.tracks.len(), 3);
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn standby_with_fewer_renditions_replaces_a_run_that_has_lost_its_audio() {
+    let active = create_encoder("A", "g1", 0..20_000)
+        .edit_tracks("a0", |track| track.holes.push(6 * SECOND..i64::MAX));
+    let mut standby = create_encoder("B", "g2", 700..20_000);
+    standby.tracks.remove(1);
+    let description = run_encoders(&[active, standby], 20).describe_track("v0");
+    assert!(description.contains("| B80-100"), "{description}");
+}

@@ -1,12 +1,19 @@
-//! Properties 4 to 6: what can be published is published.
+//! Properties 4 to 7: what can be published is published.
+
+use std::collections::BTreeSet;
 
 use super::{Checker, Verdict, output::PublishedSample, require};
 use crate::{
-    encoder::Run,
+    encoder::{EncodedFragment, Run},
     history::OperationKind,
     media::{SECOND_US, SampleId},
     scenario::Topology,
 };
+
+/// A fragment that arrives this much after it was due has been delayed by a fault.
+const MAX_JITTER_US: i64 = 1000;
+/// After a fault of a node, the origins wait this long for the gateways' backlogs.
+const RECONNECTION_US: i64 = 3 * SECOND_US;
 
 impl Checker<'_> {
     /// Property 4: with one encoder, everything that reaches a connected gateway on time is published.
@@ -153,15 +160,26 @@ impl Checker<'_> {
         let Some(run) = self.scenario.runs.iter().find(is_live) else {
             return Ok(0);
         };
-        for track_index in 0..run.tracks.len() {
+        // Only one run is published. If another has a track that `run` lacks, that may be the one.
+        let has_role = |run: &Run, role| run.tracks.iter().any(|track| track.role == role);
+        let rivals = self.scenario.runs.iter().filter(|other| {
+            other.settings.is_final && other.tracks.iter().any(|track| !has_role(run, track.role))
+        });
+        let roles = run.tracks.iter().map(|track| track.role).filter(|&role| {
+            rivals.clone().all(|other| {
+                let mut tracks = other.tracks.iter().filter(|track| track.role == role);
+                tracks.any(|track| self.input.is_publishable(*track.samples.last().unwrap()))
+            })
+        });
+        for role in roles {
             let samples = self.output.tracks.iter().flatten();
-            let samples = samples.filter(|sample| sample.id.track == track_index);
+            let samples = samples.filter(|sample| self.scenario.get_track(sample.id).role == role);
             let samples = Vec::from_iter(samples.filter(|sample| sample.time_us > faults_end_us));
             let resumed_at_us = samples.iter().map(|sample| sample.time_us).min();
             require!(
                 resumed_at_us.is_some_and(|time_us| time_us <= deadline_us),
                 "6: not resumed",
-                "track {track_index} resumes at {resumed_at_us:?}, and the faults end at {faults_end_us}"
+                "track {role} resumes at {resumed_at_us:?}, and the faults end at {faults_end_us}"
             );
             let mut covered_us = deadline_us;
             for sample in samples {
@@ -185,9 +203,49 @@ impl Checker<'_> {
             require!(
                 covered_us >= self.scenario.end_us - SECOND_US / 5,
                 "6: skip after the faults",
-                "track {track_index} skips at capture time {covered_us}, and the faults end at {faults_end_us}"
+                "track {role} skips at capture time {covered_us}, and the faults end at {faults_end_us}"
             );
         }
         Ok(1)
+    }
+
+    /// Property 7: while some run sends usable media, the stream advances within three target durations.
+    pub(super) fn check_advance(&self) -> Verdict<u64> {
+        let timeout_us = 3 * (self.history.target_duration_us).max(self.scenario.segment_us);
+        let samples = self.output.tracks.iter().flatten();
+        let times_us = BTreeSet::from_iter(samples.map(|sample| sample.time_us));
+        let mut interval_count = 0;
+        for (run, track) in (self.scenario.runs.iter())
+            .flat_map(|run| run.tracks.iter().map(move |track| (run, track)))
+        {
+            for (index, fragment) in track.fragments.iter().enumerate() {
+                let interval_us = fragment.due_time_us..fragment.due_time_us + timeout_us;
+                let is_punctual = |fragment: &EncodedFragment| {
+                    let id = track.samples[fragment.samples.start];
+                    self.input.is_publishable(id)
+                        && self.input.get_receipts(id)[0].time_us
+                            < fragment.due_time_us + MAX_JITTER_US
+                };
+                let mut later = (track.fragments[index..].iter())
+                    .take_while(|later| later.due_time_us <= interval_us.end);
+                let affected_us = interval_us.start - RECONNECTION_US..interval_us.end;
+                if track.samples[fragment.samples.start].is_key_frame
+                    && run.get_stop_time_us() >= interval_us.end
+                    && self.find_stream_end(run) >= Some(interval_us.end)
+                    && !(self.scenario.faults.iter()).any(|fault| fault.overlaps(&affected_us))
+                    && later.all(is_punctual)
+                {
+                    interval_count += 1;
+                    require!(
+                        times_us.range(interval_us.clone()).next().is_some(),
+                        "7: no advance",
+                        "nothing is published in {interval_us:?}, while run {} sends track {}",
+                        run.settings.id,
+                        track.role
+                    );
+                }
+            }
+        }
+        Ok(interval_count)
     }
 }

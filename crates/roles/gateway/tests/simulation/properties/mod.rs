@@ -37,6 +37,7 @@ pub struct Coverage {
     pub required_samples: u64,
     pub switches: u64,
     pub resumptions: u64,
+    pub advances: u64,
     /// Seeds in which a sequence that no gateway can assign has led to a wrong assignment.
     pub ambiguous_seeds: u64,
 }
@@ -114,6 +115,7 @@ impl Checker<'_> {
             coverage.required_samples = self.check_completeness()?;
             coverage.switches = self.check_switches()?;
             coverage.resumptions = self.check_resumption()?;
+            coverage.advances = self.check_advance()?;
         }
         Ok(())
     }
@@ -126,6 +128,7 @@ impl std::ops::AddAssign for Coverage {
         self.required_samples += other.required_samples;
         self.switches += other.switches;
         self.resumptions += other.resumptions;
+        self.advances += other.advances;
         self.ambiguous_seeds += other.ambiguous_seeds;
     }
 }

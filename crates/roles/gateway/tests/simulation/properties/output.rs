@@ -187,15 +187,16 @@ impl Decoder<'_> {
             {
                 (error_us, hole_us) = (0, 0);
             } else if let Some(last) = samples.last().filter(|last| last.id.run == ids[0].run) {
-                // A segment that a rendition rejoins after a hole may declare the hole's time too.
-                let count = ids[0].index.saturating_sub(last.id.index + 1);
-                hole_us += count as i64 * track.sample_ticks * SECOND_US / track.timescale;
+                // A segment may declare the time of a jump, or of a hole after which it is rejoined.
+                let [from, to] = [last.id, ids[0]].map(|id| track.get_decode_ticks(id.index));
+                hole_us += (to - from - track.sample_ticks).max(0) * SECOND_US / track.timescale;
             }
+            let overlap_us = track.overlap_ticks * SECOND_US / track.timescale;
             error_us += ids.len() as i64 * track.sample_ticks * SECOND_US / track.timescale
                 - i64::from(media.part.duration_us);
             expect!(
                 self,
-                error_us.max(-error_us - hole_us) <= track.get_sample_duration_us()
+                error_us.max(-error_us - hole_us) <= track.get_sample_duration_us() + overlap_us
                     || self.scenario.has_random_planner,
                 "2: wrong duration",
                 "{error_us} us are undeclared after the part from {:?}",
@@ -238,7 +239,9 @@ impl Decoder<'_> {
             expect!(self, track.section == section, kind, "{id:?}");
             expect!(
                 self,
-                sample.decode_time == track.first_ticks + id.index as i64 * track.sample_ticks
+                sample.decode_time + i64::from(sample.composition_offset)
+                    == track.get_decode_ticks(id.index)
+                    && (-track.overlap_ticks..=0).contains(&sample.composition_offset.into())
                     && sample.is_independent == id.is_key_frame
                     && track.samples[id.index] == id,
                 "2: altered sample",

@@ -46,7 +46,8 @@ impl Checker<'_> {
         let runs = self.scenario.runs.iter();
         let mut copies = runs
             .filter(|run| run.settings.gateways == settings.gateways)
-            .flat_map(|run| &run.tracks[id.track].samples)
+            .flat_map(|run| run.tracks.get(id.track))
+            .flat_map(|track| &track.samples)
             .filter(|copy| copy.capture_time_us == id.capture_time_us);
         settings.is_locked
             && !settings.has_name

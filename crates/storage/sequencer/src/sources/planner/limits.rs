@@ -11,7 +11,7 @@ use crate::{
     RuleVersion,
     sources::{
         Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
-        publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn},
+        publication::{FRAME_TOLERANCE_US, Grid, MAX_DROPPED_FRAMES_US, Step, get_next_common_msn},
     },
 };
 
@@ -20,7 +20,8 @@ const MIN_SEGMENT_US: i64 = 400_000;
 /// The durations of a stream whose first run has stopped within its first segment.
 const DEFAULT_SEGMENT_US: i64 = 2_000_000;
 const DEFAULT_PART_US: i64 = 342_000;
-/// After this time without input, a track's first segment is no longer awaited.
+/// After this time without input, a track's first segment is no longer awaited. While other tracks
+/// continue, three fifths of it suffice.
 const INPUT_TIMEOUT_US: i64 = 5_000_000;
 /// An encoder that has marked no segment for this long does not mark its segments.
 const MAX_MARK_INTERVAL_US: i64 = 10_000_000;
@@ -45,8 +46,12 @@ impl Cadence {
         let is_marked = (parts.clone())
             .take_while(|part| end_us - part.end_us < MAX_MARK_INTERVAL_US)
             .any(|part| part.independent && part.starts_segment);
-        let (mut intervals_us, mut later_us) = (Vec::new(), None);
+        let (mut intervals_us, mut later_us) = (Vec::new(), None::<i64>);
+        let mut next_us = end_us;
         for part in parts.take_while(|_| is_video || is_marked) {
+            // A jump of the timestamps is no part of an interval.
+            let jump_us = std::mem::replace(&mut next_us, part.start_us) - part.end_us;
+            later_us = later_us.filter(|_| jump_us <= MAX_DROPPED_FRAMES_US);
             if part.independent && (part.starts_segment || !is_marked) {
                 match later_us.map(|later_us| later_us - part.start_us) {
                     Some(..MIN_SEGMENT_US) => continue,
@@ -132,6 +137,7 @@ impl Inputs<'_> {
             let cadence = Cadence::measure(recording);
             let limit_us = match cadence.is_marked || recording.description.kind == TrackKind::Video
             {
+                true if recording.has_hole() => INPUT_TIMEOUT_US,
                 true => MAX_SEGMENT_US,
                 false => DEFAULT_SEGMENT_US,
             };
@@ -139,6 +145,8 @@ impl Inputs<'_> {
             match cadence.get_median_us() {
                 None if last.end_us - first.start_us < limit_us
                     && !self.has_waited(source, last.arrived_at_us, timeout_us)
+                    && source.get_last_arrival_us()
+                        < Some(last.arrived_at_us + timeout_us * 3 / 5)
                     && !self.has_successor(source) =>
                 {
                     return None;

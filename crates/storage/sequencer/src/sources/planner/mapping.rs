@@ -51,6 +51,13 @@ pub(in crate::sources) fn map_tracks<'a>(
         old.zip(new)
             .is_some_and(|(old, new)| !is_same_content(old, &new.description))
     };
+    // The alias of a name that the source uses for something else again.
+    let is_stale_alias = |old: &TrackDefinition| {
+        source.tracks.iter().any(|(name, recording)| {
+            list_aliases(name, old).contains(&old.name)
+                && !is_same_content(old, &recording.description)
+        })
+    };
     // A detached cursor can come from an earlier source on the same timeline, with another ladder.
     let is_assigned = |name: &str, id| {
         let cursor = publication.and_then(|publication| publication.cursors.get(&id));
@@ -66,13 +73,11 @@ pub(in crate::sources) fn map_tracks<'a>(
             0 => is_assigned(name, id) && is_same_codec(old, new),
             1 => old.name == name && is_same_content(old, new),
             2 => {
-                (has_shifted(name) || has_shifted(&old.name))
-                    && is_same_content(old, new)
+                is_same_content(old, new)
                     && (&old.resolution, &old.language) == (&new.resolution, &new.language)
+                    && (has_shifted(name) || has_shifted(&old.name) || is_stale_alias(old))
             }
-            _ => {
-                (old.name == name || old.name == format_alias(name, new)) && is_same_codec(old, new)
-            }
+            _ => list_aliases(name, new).contains(&old.name) && is_same_content(old, new),
         }
     };
     let (mut targets, mut unused) = (
@@ -106,37 +111,36 @@ fn name_new_track(
     track_count: usize,
 ) -> Target {
     let find_track = |name: &str| stream.definition.tracks.iter().find(|old| old.name == name);
-    let alias = format_alias(name, new);
+    let mut aliases = list_aliases(name, new).into_iter();
     let cause = match find_track(name) {
         _ if track_count > MAX_TRACKS => {
             format!("track {name:?} exceeds the limit of {MAX_TRACKS} tracks")
         }
         None => return Target::New(name.into()),
-        Some(old)
-            if (old.kind != new.kind || is_same_codec(old, new))
-                && find_track(&alias).is_none() =>
-        {
-            return Target::New(alias);
-        }
-        Some(old) => format!(
+        Some(old) if old.kind == new.kind && !is_same_codec(old, new) => format!(
             "track {name:?} has codec {}, but the stream has {}",
             new.codecs, old.codecs
         ),
+        Some(_) => match aliases.find(|alias| find_track(alias).is_none()) {
+            Some(alias) => return Target::New(alias),
+            None => format!("the stream uses the name of track {name:?} for other formats"),
+        },
     };
     Target::Refused(format!("{cause}; delete the stream or use another name"))
 }
 
-/// Returns the name of a track whose own name the stream uses for something else.
-fn format_alias(name: &str, description: &TrackDefinition) -> String {
-    let suffix = match description.kind {
-        TrackKind::Video => "-video",
-        TrackKind::Audio => "-audio",
-        TrackKind::Text => "-text",
+/// Lists the names for a track whose own name the stream uses for something else.
+fn list_aliases(name: &str, description: &TrackDefinition) -> Vec<String> {
+    let kind = match description.kind {
+        TrackKind::Video => "video",
+        TrackKind::Audio => "audio",
+        TrackKind::Text => "text",
     };
-    format!(
-        "{}{suffix}",
-        &name[..name.len().min(MAX_NAME_LENGTH - suffix.len())]
-    )
+    let suffixes = [kind].into_iter().chain(description.language.as_deref());
+    Vec::from_iter(suffixes.map(|suffix| {
+        let length = MAX_NAME_LENGTH - suffix.len() - 1;
+        format!("{name:.length$}-{suffix}")
+    }))
 }
 
 fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
@@ -192,7 +196,6 @@ impl Planner<'_> {
     /// track. ffmpeg states it only in its MPD, which can follow the first segment.
     pub(super) fn awaits_language(&self, source: &Source) -> bool {
         let tracks = &self.stream.definition.tracks;
-        let audio_count = (tracks.iter().filter(|track| track.kind == TrackKind::Audio)).count();
         let is_undecided = |(track, (_, recording)): (TrackId, (&str, &Recording))| {
             let ends = recording.parts.front().zip(recording.parts.back());
             let timeout_us = self.inputs.get_timeout_us(source, source);
@@ -204,8 +207,7 @@ impl Planner<'_> {
                         && !(self.inputs).has_waited(source, last.arrived_at_us, timeout_us)
                 })
         };
-        audio_count > 1
-            && source.is_unpublished()
+        source.is_unpublished()
             && (self.list_mapped_tracks(source, None).into_iter()).any(is_undecided)
     }
 

@@ -397,8 +397,8 @@ impl Planner<'_> {
             .max(other.find_index_after(end_us));
             let times_us = (other.parts.range(index..).map(|part| part.arrived_at_us))
                 .take_while(|&time_us| time_us <= watermark_us);
-            // A stall of all tracks is no silence of one.
-            let mut silence_us = interval_us;
+            // A stall of all tracks is no silence of one, nor is the first of two long uploads.
+            let mut silence_us = interval_us.min(limit_us / 3);
             (times_us.clone().zip(times_us.skip(1))).any(|(earlier_us, later_us)| {
                 silence_us += (later_us - earlier_us).clamp(0, interval_us + BOUNDARY_TOLERANCE_US);
                 silence_us >= limit_us

@@ -515,5 +515,10 @@ fn get_passed_us(stream: &Stream, publication: &Publication) -> i64 {
         .get_boundary(next_msn - 1),
         false => publication.start_us,
     };
-    time_us - AUDIO_TOLERANCE_US
+    // A predicted boundary can be beyond all published media.
+    let ends_us = publication
+        .cursors
+        .values()
+        .map(|cursor| cursor.last.end_us);
+    time_us.min(ends_us.max().unwrap_or(time_us)) - AUDIO_TOLERANCE_US
 }

@@ -1,6 +1,8 @@
 //! Decides when the selected source is left.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+
+use livetier_timeline::TrackKind;
 
 use super::{Decision, Planner, Target, map_tracks, timing::STUCK_BACKLOG_US};
 use crate::sources::{
@@ -140,43 +142,36 @@ impl<'a> Planner<'a> {
             if self.is_interchangeable(selected, better) && self.can_continue(grid, id, better) {
                 // Its video may need a key frame of its own, and the stream would wait for that.
                 let is_usable = self.is_copy(better, selected)
-                    || (!better.measure_key_frame_intervals().is_empty()
-                        && self.is_key_frame_near(better, self.inputs.max_segment_us));
-                return (is_usable || !better.has_video()).then(|| continue_with(grid, id));
+                    || has_key_frame_within(
+                        better,
+                        &better.measure_key_frame_intervals(),
+                        self.inputs.max_segment_us,
+                    );
+                return is_usable.then(|| continue_with(grid, id));
             }
             // Stopping just before the other source's key frame neither repeats nor skips media.
             (self.is_key_frame_near(better, FRAME_TOLERANCE_US)).then(|| Action::Deselect.into())
         })
     }
 
-    /// Whether the next key frame of `source` is expected within `duration_us` of its newest part, and is
-    /// not overdue. Without a measured interval, the stream's segment duration stands for it.
+    /// Whether the next key frame of `source` is expected within `duration_us` of its newest part. Until
+    /// two intervals are measured, the stream's segment duration counts as one.
     pub(super) fn is_key_frame_near(&self, source: &Source, duration_us: i64) -> bool {
-        let Some((_, recording)) = source.find_leading_track().filter(|_| source.has_video())
-        else {
-            return true;
-        };
-        let Some((newest, key_frame_us)) =
-            (recording.parts.back()).zip(recording.iter_key_frames_us().next())
-        else {
-            return false;
-        };
         let mut intervals_us = source.measure_key_frame_intervals();
-        if intervals_us.is_empty() {
+        if intervals_us.len() < 2 {
             let limits = StreamLimits::from(&*self.stream.definition);
             intervals_us.push(limits.segment_duration_us.into());
         }
-        intervals_us.into_iter().any(|interval_us| {
-            (-FRAME_TOLERANCE_US..=duration_us)
-                .contains(&(key_frame_us + interval_us - newest.end_us))
-        })
+        has_key_frame_within(source, &intervals_us, duration_us)
     }
 
     /// Whether `selected` has been silent for so long, or is so far behind, that `successor` should replace it.
     fn is_overdue(&self, selected: &Source, successor: &Source) -> bool {
         let inputs = &self.inputs;
         // Two stalls look like bursts of several segments, which a steadier successor need not await.
-        let limit_us = inputs.get_interval_us(successor).max(inputs.max_segment_us);
+        let limit_us = (inputs.get_interval_us(successor))
+            .max(inputs.max_segment_us)
+            .max(selected.measure_regular_pause_us());
         let timeout_us =
             inputs.get_interval_us(selected).min(limit_us) + successor.get_takeover_delay_us();
         let silence_us =
@@ -203,7 +198,8 @@ impl<'a> Planner<'a> {
             || ((is_slow || is_cut_off || is_blocked) && !inputs.is_reconnecting())
     }
 
-    /// Whether `other` runs beside `source`, and has every track that `source` still delivers, and more.
+    /// Whether `other` runs beside `source`, and has every track that `source` still delivers and more, or
+    /// both video and audio where `source` lacks one of them.
     pub(super) fn has_more_tracks(&self, other: &Source, source: &Source) -> bool {
         let is_starting = source.get_first_arrival_us() > Some(self.get_live_since_us(source));
         if !self.inputs.is_running(other)
@@ -214,7 +210,12 @@ impl<'a> Planner<'a> {
             return false;
         }
         let [more, fewer] = [other, source].map(|source| self.list_live_tracks(source));
-        more.len() > fewer.len() && more.is_superset(&fewer)
+        // Without any audio or video, a player freezes. Without one rendition, it takes another.
+        let [more_kinds, fewer_kinds] = [&more, &fewer].map(|tracks| {
+            [TrackKind::Video, TrackKind::Audio].map(|kind| tracks.values().any(|&own| own == kind))
+        });
+        (more_kinds == [true; 2] && fewer_kinds != [true; 2])
+            || (more.len() > fewer.len() && fewer.keys().all(|target| more.contains_key(target)))
     }
 
     /// Returns the time since which a track of `source` must have had a part to count as live.
@@ -225,7 +226,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Lists where `source` has delivered a part about as recently as in its other tracks.
-    fn list_live_tracks(&self, source: &Source) -> BTreeSet<Target> {
+    fn list_live_tracks(&self, source: &Source) -> BTreeMap<Target, TrackKind> {
         let since_us = self.get_live_since_us(source);
         let targets = map_tracks(self.stream, source, None).into_iter();
         let live_targets = targets.filter(|(name, target)| {
@@ -233,7 +234,8 @@ impl<'a> Planner<'a> {
                 && (source.tracks[*name].parts.back())
                     .is_some_and(|part| part.arrived_at_us >= since_us)
         });
-        live_targets.map(|(_, target)| target).collect()
+        (live_targets.map(|(name, target)| (target, source.tracks[name].description.kind)))
+            .collect()
     }
 }
 
@@ -243,4 +245,19 @@ pub(super) fn continue_with(grid: Grid, id: &str) -> Decision {
         rules: grid.publication.rules,
     }
     .into()
+}
+
+/// Whether one of `intervals_us` after the latest key frame of `source` ends within `duration_us` of its
+/// newest part, and not before. Audio can begin with any part.
+fn has_key_frame_within(source: &Source, intervals_us: &[i64], duration_us: i64) -> bool {
+    let recording = source.find_leading_track().map(|(_, recording)| recording);
+    let elapsed_us = recording.and_then(|recording| {
+        Some(recording.parts.back()?.end_us - recording.iter_key_frames_us().next()?)
+    });
+    let is_near = |interval_us: &i64| {
+        elapsed_us.is_some_and(|elapsed_us| {
+            (-FRAME_TOLERANCE_US..=duration_us).contains(&(interval_us - elapsed_us))
+        })
+    };
+    !source.has_video() || intervals_us.iter().any(is_near)
 }

@@ -14,8 +14,10 @@ use crate::sources::{
 const RECONNECTION_US: i64 = 3_000_000;
 /// A gateway that has not reported for this long is not awaited.
 const REPORT_TIMEOUT_US: i64 = 700_000;
-/// A gateway whose watermark trails another's by this much is not awaited either.
+/// A gateway whose watermark trails another's by this much is not awaited either, unless its backlog
+/// has shrunk within [`DRAIN_TIMEOUT_US`].
 pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
+const DRAIN_TIMEOUT_US: i64 = 15_000_000;
 /// The cluster clocks of two gateways differ by less than this.
 const CLOCK_TOLERANCE_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: i64 = 1_000_000;
@@ -54,8 +56,11 @@ impl Inputs<'_> {
                 || (self.is_reconnecting()
                     && report.received_at_us >= self.entry.unreachable_at_us - REPORT_TIMEOUT_US)
         });
-        let lowest_us = awaited.map(get_time_us).min().unwrap_or(highest_us);
-        lowest_us.max(highest_us - STUCK_BACKLOG_US)
+        let times_us = awaited.map(|report| match report.drain_us {
+            Some((time_us, _)) if now_us - time_us <= DRAIN_TIMEOUT_US => get_time_us(report),
+            _ => get_time_us(report).max(highest_us - STUCK_BACKLOG_US),
+        });
+        times_us.min().unwrap_or(highest_us)
     }
 
     /// Whether the log's time has just stepped, and a gateway of `source` has yet to report whether
@@ -244,6 +249,20 @@ impl Source {
         steady_delays_us.min()
     }
 
+    /// Returns the longest pause that the latest four requests of a track have had between each other.
+    pub(super) fn measure_regular_pause_us(&self) -> i64 {
+        let pauses_us = self.tracks.values().filter_map(|track| {
+            let requests = track.list_requests(self.started_at_us);
+            let pauses_us = requests
+                .first_chunk::<4>()?
+                .array_windows()
+                .map(|[a, b]| a.0 - b.0);
+            let (shortest_us, longest_us) = (pauses_us.clone().min()?, pauses_us.max()?);
+            (longest_us - shortest_us <= 2 * CLOCK_TOLERANCE_US).then_some(longest_us)
+        });
+        pauses_us.max().unwrap_or(0)
+    }
+
     /// Returns the latest arrival that two more requests have followed at about the pace of their media.
     /// The encoder was running then, even if it is too slow or too fast for a steady delay.
     fn find_paced_arrival_us(&self) -> Option<i64> {
@@ -365,10 +384,20 @@ impl Recording {
                     // A gateway that has crashed without the cluster time knows only a lower bound.
                     && self.estimate_capture(0, MAX_SEARCHED_PARTS) - started_at_us <= MAX_REQUEST_DELAY_US
             });
-        let arrivals = (self.parts.iter().rev())
-            .map(|part| (part.arrived_at_us, part.end_us))
-            .chain(start_us.map(|start_us| (started_at_us, start_us)))
+        let spans = (self.parts.iter().rev())
+            .map(|part| (part.arrived_at_us, part.start_us, part.end_us))
+            .chain(start_us.map(|start_us| (started_at_us, start_us, start_us)))
             .take(MAX_SEARCHED_PARTS);
+        // Times before a jump of the timestamps, which took no time, count as if they had jumped too.
+        let (mut later, mut offset_us) = (None, 0);
+        let arrivals = spans.map(|(arrived_at_us, start_us, end_us)| {
+            if let Some((later_at_us, later_us)) = later.replace((arrived_at_us, start_us))
+                && later_us - end_us > (later_at_us - arrived_at_us).max(0) + MAX_SEGMENT_US / 2
+            {
+                offset_us += later_us - end_us;
+            }
+            (arrived_at_us, end_us + offset_us)
+        });
         // Of the parts that arrived together, only the last one can have been punctual.
         let mut later_us = i64::MAX;
         let requests = arrivals.filter(|&(arrived_at_us, _)| {
