@@ -38,12 +38,13 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         follows_stream: !arguments.no_follow,
         max_bytes_per_s: u64::from(arguments.max_rate) * 125_000,
     };
-    let (access, stop) = (arguments.location.load_access()?, CancellationToken::new());
+    let (config_path, stop) = (arguments.location.config_path(), CancellationToken::new());
     livetier_node::watch_termination_signals(stop.clone())?;
     let report_progress = |progress| eprintln!("archived {}", format_progress(progress));
-    let progress = archive_stream(&access, &options, stop, report_progress).await?;
+    let progress = archive_stream(&config_path, &options, stop, report_progress).await?;
     let ending = match progress.is_complete {
         true => "It is complete",
+        false if progress.is_interrupted => "A signal has stopped it; run this again to continue",
         false => "The stream continues, and so does the archive if you run this again",
     };
     match arguments.json {
@@ -54,7 +55,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
             format_progress(progress)
         )),
     }?;
-    Ok(Outcome::Success)
+    Ok(Outcome::from_success(
+        progress.is_complete || !progress.is_interrupted,
+    ))
 }
 
 fn format_progress(progress: Progress) -> String {

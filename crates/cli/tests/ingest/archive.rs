@@ -101,9 +101,7 @@ async fn archive_resumes_across_a_restart_of_the_encoder_and_equals_the_stream()
     );
     assert_eq!(parse_result(&output)["is_complete"], true);
     let archived = download_archive(&fixture, directory).await;
-    assert!(list_segments(&archived[..3]) == list_segments(&expected[..3]));
-    // The text track did not exist when the first two segments were archived.
-    assert!(list_segments(&archived[3..])[2..] == list_segments(&expected[3..])[2..]);
+    assert!(list_segments(&archived) == list_segments(&expected));
     assert_eq!(archived[0].list_discontinuities(), [2]);
     let manifest = fs::read_to_string(directory.join("manifest.mpd")).unwrap();
     assert!(

@@ -1,15 +1,20 @@
 //! Copies a range of complete segments from a stream, and joins such ranges beyond any rewind window.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    KeyChange, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackChange,
-    track::infer_decode_time,
+    Event, KeyChange, ListedEvent, Segment, SegmentHeader, Stream, StreamDefinition, Substitute,
+    Track, TrackChange, TrackDefinition, TrackId, TrackKind, track::infer_decode_time,
 };
 
-/// The segments with the numbers `msns` of every track of a stream. A track can begin later.
+/// The segments with the numbers `msns` of every track of a stream. A track can begin later. It
+/// can also end later, with segments that would expire before the other tracks have reached them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Excerpt {
     pub msns: Range<u64>,
@@ -46,8 +51,16 @@ impl Stream {
         let start_msn = (begun_tracks().filter_map(get_first_msn).min()).unwrap_or(0);
         let start_msn = start_msn.min(end_msn);
         let msns = start_msn..end_msn.min(start_msn.saturating_add(max_count));
+        let copy_track = |track: &Track| {
+            let unlisted_end =
+                (track.first_listed_msn()).filter(|_| first_msn.is_some() && msns.end == end_msn);
+            let end_msn = unlisted_end
+                .unwrap_or(0)
+                .min(msns.end.saturating_add(max_count));
+            track.copy_segments(&(msns.start..end_msn.max(msns.end)))
+        };
         let stream = Self {
-            tracks: (self.tracks.iter().map(|track| track.copy_segments(&msns))).collect(),
+            tracks: self.tracks.iter().map(copy_track).collect(),
             ended: self.ended && msns.end == end_msn,
             ..self.clone()
         };
@@ -60,10 +73,12 @@ impl Excerpt {
     /// excerpt is a common segment, or else the epoch.
     pub fn append_excerpt(&mut self, later: &Self) -> Result<(), JoinError> {
         self.check_continuation(later)?;
-        let (stream, msns) = (&mut self.stream, self.msns.end..later.msns.end);
+        let stream = &mut self.stream;
         (stream.tracks).resize_with(later.stream.tracks.len(), Track::default);
         for (track, later_track) in stream.tracks.iter_mut().zip(&later.stream.tracks) {
-            track.append_segments(later_track, &msns);
+            let first_msn = track.next_segment_msn().unwrap_or(self.msns.end);
+            let end_msn = later_track.next_segment_msn().unwrap_or(0);
+            track.append_segments(later_track, &(first_msn..end_msn));
         }
         let superseded_tracks = (stream.superseded_tracks.iter())
             .chain(&*later.stream.superseded_tracks)
@@ -77,6 +92,55 @@ impl Excerpt {
         stream.definition = later.stream.definition.clone();
         stream.ended = later.stream.ended;
         self.msns.end = later.msns.end;
+        Ok(())
+    }
+
+    /// Returns this excerpt without the segments from `end_msn` on.
+    pub fn copy_prefix(&self, end_msn: u64) -> Self {
+        let msns = self.msns.start..end_msn;
+        let stream = Stream {
+            tracks: (self
+                .stream
+                .tracks
+                .iter()
+                .map(|track| track.copy_segments(&msns)))
+            .collect(),
+            ended: false,
+            ..self.stream.clone()
+        };
+        Self {
+            msns: msns.start..end_msn.min(self.msns.end),
+            stream,
+        }
+    }
+
+    /// Returns the tracks that this excerpt lacks, although `later` shows that they reach into it.
+    pub fn find_late_tracks(&self, later: &Self) -> Vec<TrackId> {
+        let is_late = |(id, track): &(TrackId, &Track)| {
+            let own = self.stream.tracks.get(usize::from(*id));
+            own.is_none_or(|own| own.first_msn.is_none())
+                && track.get_segment(self.msns.end - 1).is_some()
+        };
+        Vec::from_iter(later.stream.iter_tracks().filter(is_late).map(|(id, _)| id))
+    }
+
+    /// Continues the late track `id` with those of its segments in `source` that lie in this excerpt.
+    pub fn backfill_track(&mut self, id: TrackId, source: &Self) -> Result<(), JoinError> {
+        let (index, tracks) = (usize::from(id), &mut self.stream.tracks);
+        let source_track = source
+            .stream
+            .tracks
+            .get(index)
+            .ok_or(JoinError::OtherMedia)?;
+        tracks.resize_with(tracks.len().max(index + 1), Track::default);
+        let next_msn = tracks[index].next_segment_msn();
+        if let Some((next_msn, first_msn)) = next_msn.zip(source_track.first_msn)
+            && next_msn < first_msn
+        {
+            return Err(JoinError::Expired(next_msn..first_msn));
+        }
+        let msns = next_msn.unwrap_or(self.msns.start)..source.msns.end.min(self.msns.end);
+        tracks[index].append_segments(source_track, &msns);
         Ok(())
     }
 
@@ -101,10 +165,35 @@ impl Excerpt {
         if !is_same_media || !has_all_tracks || later.msns.end < end_msn {
             return Err(JoinError::OtherMedia);
         }
-        let first_msns = track_pairs.filter_map(|(_, later)| later.first_msn);
-        match first_msns.fold(later.msns.start, u64::max) {
-            first_msn if first_msn > end_msn => Err(JoinError::Expired(end_msn..first_msn)),
-            _ => Ok(()),
+        let pairs =
+            track_pairs.filter_map(|(own, later)| own.next_segment_msn().zip(later.first_msn));
+        let mut gaps = (pairs.chain([(end_msn, later.msns.start)])).map(|(start, end)| start..end);
+        match gaps.find(|msns| !msns.is_empty()) {
+            Some(msns) => Err(JoinError::Expired(msns)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the stream of `later` without the segments that this excerpt has.
+    pub fn select_new_segments(&self, later: &Self) -> Stream {
+        let select_segments = |(index, track): (usize, &Track)| {
+            let first_msn = self
+                .stream
+                .tracks
+                .get(index)
+                .and_then(Track::next_segment_msn);
+            let end_msn = track.next_segment_msn().unwrap_or(0);
+            track.copy_segments(&(first_msn.unwrap_or(self.msns.end)..end_msn))
+        };
+        Stream {
+            tracks: later
+                .stream
+                .tracks
+                .iter()
+                .enumerate()
+                .map(select_segments)
+                .collect(),
+            ..later.stream.clone()
         }
     }
 
@@ -117,7 +206,8 @@ impl Excerpt {
         };
         let tracks = &self.stream.tracks;
         let reference = (tracks.iter()).find(|track| track.first_msn == Some(self.msns.start));
-        Stream {
+        let mut stream = Stream {
+            events: rename_repeated_events(&self.stream.events),
             definition: Arc::new(definition),
             tracks: (tracks
                 .iter()
@@ -125,8 +215,79 @@ impl Excerpt {
             .collect(),
             ended: true,
             ..self.stream.clone()
-        }
+        };
+        (self.stream.definition.media_track_ids())
+            .for_each(|id| stream.substitute_leading_gaps(id));
+        stream
     }
+}
+
+impl Stream {
+    /// Names another track's media in the gaps with which the track `id` begins. HLS players would
+    /// otherwise wait for that track, or skip to its first media.
+    fn substitute_leading_gaps(&mut self, id: TrackId) {
+        let (index, definitions) = (usize::from(id), &self.definition.tracks);
+        let own = &definitions[index];
+        // The profile and the level of a video codec can change with the initialization section.
+        let has_codec = |other: &TrackDefinition| match own.kind {
+            TrackKind::Video => other.codecs.split('.').next() == own.codecs.split('.').next(),
+            _ => other.codecs == own.codecs,
+        };
+        let mut candidates = Vec::from_iter(
+            (self.iter_tracks().zip(definitions))
+                .filter(|(_, other)| other.kind == own.kind && has_codec(other)),
+        );
+        candidates.sort_by_key(|(_, other)| {
+            let distance = other.bandwidth.abs_diff(own.bandwidth);
+            (
+                other.language != own.language,
+                other.get_default_rank(),
+                distance,
+            )
+        });
+        let find_substitute = |msn| {
+            candidates.iter().find_map(|&((track, other), _)| {
+                let segment = other.get_segment(msn).filter(|segment| !segment.is_gap())?;
+                Some(Substitute {
+                    track,
+                    init: segment.header.init?,
+                })
+            })
+        };
+        let mut is_leading = true;
+        let mut segments = crate::PagedDeque::default();
+        for segment in self.tracks[index].segments.iter() {
+            is_leading &= segment.is_gap();
+            let substitute = is_leading.then(|| find_substitute(segment.header.msn));
+            segments.push_back(Segment {
+                substitute: segment.substitute.or(substitute.flatten()),
+                ..segment.clone()
+            });
+        }
+        self.tracks[index].segments = segments;
+    }
+}
+
+/// An `id` is free again once its event has left the window, but must be unique in one playlist.
+fn rename_repeated_events(events: &[ListedEvent]) -> Arc<[ListedEvent]> {
+    let mut used_ids = BTreeSet::new();
+    let mut renamed_events = BTreeMap::<u32, Arc<Event>>::new();
+    let rename_event = |listed: &ListedEvent| {
+        let mut event = Event::clone(&listed.event);
+        while !used_ids.insert(event.id.clone()) {
+            event.id = format!("{}-{}", event.id, event.number);
+        }
+        if let Some(start) = &mut event.break_start
+            && let Some(renamed) = renamed_events.get(&start.number)
+        {
+            *start = renamed.clone();
+        }
+        let mut listed = listed.clone();
+        listed.event = Arc::new(event);
+        renamed_events.insert(listed.event.number, listed.event.clone());
+        listed
+    };
+    events.iter().map(rename_event).collect()
 }
 
 impl Track {

@@ -8,18 +8,18 @@ mod media;
 mod origins;
 mod output;
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use livetier_encoding::{decode_frame, encode_frame};
-use livetier_node::ClusterAccess;
-use livetier_timeline::{Epoch, Excerpt};
+use livetier_timeline::{Epoch, Excerpt, Track, TrackId};
+use object_store::PutMode;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    manifests::{DASH_PATH, MULTIVARIANT_PATH},
+    manifests::{DASH_PATH, MULTIVARIANT_PATH, Manifest},
     media::MediaCopier,
     origins::OriginClient,
     output::Output,
@@ -28,6 +28,8 @@ use crate::{
 /// One checksummed frame with the [`Excerpt`] of the whole archive.
 const TIMELINE_PATH: &str = "timeline.v3";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// The time after which the copying of an excerpt stops, so that a checkpoint can follow.
+const COPY_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What is archived, and how.
@@ -51,6 +53,9 @@ pub struct Progress {
     pub bytes: u64,
     /// Whether the stream has ended, and the archive has its last segment.
     pub is_complete: bool,
+    /// Whether a signal has stopped the command.
+    #[serde(skip)]
+    pub is_interrupted: bool,
 }
 
 struct Archiver<'a> {
@@ -58,6 +63,8 @@ struct Archiver<'a> {
     output: &'a Output,
     /// The segments whose files are written. `None` before the first.
     archived: Option<Excerpt>,
+    /// No checkpoint exists, so the first must replace no file.
+    is_new: bool,
     /// The epoch of the latest excerpt. A recovery can give the same media another one.
     continued_epoch: Option<Epoch>,
     /// The time of the latest checkpoint, and the end of its segments.
@@ -67,13 +74,13 @@ struct Archiver<'a> {
 /// Creates or continues an archive, and passes each checkpoint to `report_progress`. What was copied
 /// before an error or `stop` is a playable archive too.
 pub async fn archive_stream(
-    access: &ClusterAccess,
+    config_path: &Path,
     options: &ArchiveOptions,
     stop: CancellationToken,
     report_progress: impl Fn(Progress),
 ) -> Result<Progress> {
     livetier_timeline::validate_name("the stream name", &options.stream)?;
-    let origins = OriginClient::new(access, &options.stream)?;
+    let origins = OriginClient::load(config_path, &options.stream)?;
     let describe_output = || format!("cannot use --output {}", options.output);
     let output = Output::open(&options.output).with_context(describe_output)?;
     let archived = read_timeline(&output, &options.stream)
@@ -82,6 +89,7 @@ pub async fn archive_stream(
     let mut archiver = Archiver {
         origins: &origins,
         output: &output,
+        is_new: archived.is_none(),
         archived,
         continued_epoch: None,
         checkpoint: None,
@@ -89,9 +97,17 @@ pub async fn archive_stream(
     let result = stop
         .run_until_cancelled(archiver.copy_stream(options, &report_progress))
         .await;
+    output.disable_retries();
     let progress = archiver.write_checkpoint().await;
-    result.transpose()?;
-    progress?.with_context(|| format!("stream {:?} has no complete segment", options.stream))
+    let is_interrupted = result.transpose()?.is_none();
+    let progress = progress?.with_context(|| match is_interrupted {
+        true => "a signal has stopped the command before its first segment".into(),
+        false => format!("stream {:?} has no complete segment", options.stream),
+    })?;
+    Ok(Progress {
+        is_interrupted,
+        ..progress
+    })
 }
 
 async fn read_timeline(output: &Output, stream_name: &str) -> Result<Option<Excerpt>> {
@@ -173,11 +189,35 @@ impl Archiver<'_> {
             return Ok((!excerpt.stream.ended).then_some(0));
         }
         self.continued_epoch = Some(epoch);
-        let msns = end_msn.unwrap_or(excerpt.msns.start)..excerpt.msns.end;
+        let mut extended = self.archived.clone();
+        if let Some(extended) = &mut extended {
+            let ids = extended.find_late_tracks(&excerpt);
+            self.backfill_tracks(copier, extended, &ids).await?;
+        }
+        let stream = match &extended {
+            Some(extended) => extended.select_new_segments(&excerpt),
+            None => excerpt.stream.clone(),
+        };
+        let start_msn = end_msn.unwrap_or(excerpt.msns.start);
+        let track_ends = stream.tracks.iter().filter_map(Track::next_segment_msn);
+        let msns = start_msn..track_ends.fold(excerpt.msns.end, u64::max);
         let epoch = self.archived.as_ref().unwrap_or(&excerpt).stream.epoch;
-        copier
-            .copy_segments(&excerpt.stream, epoch, msns.clone())
-            .await?;
+        let ids = Vec::from_iter(stream.definition.track_ids());
+        let (deadline, mut end_msn) = (Instant::now() + COPY_INTERVAL, start_msn);
+        let result = copier
+            .copy_segments(
+                (&stream, &ids),
+                epoch,
+                msns.clone(),
+                Some(deadline),
+                &mut end_msn,
+            )
+            .await;
+        let excerpt = match end_msn {
+            _ if end_msn == msns.end => excerpt,
+            _ if end_msn == start_msn => return result.map(|()| Some(0)),
+            _ => excerpt.copy_prefix(end_msn),
+        };
         let has_begun = |excerpt: &Excerpt, id| {
             (excerpt.stream.tracks.get(usize::from(id)))
                 .is_some_and(|track| track.first_msn().is_some())
@@ -187,7 +227,7 @@ impl Archiver<'_> {
                 has_begun(&excerpt, id)
                     && !(self.archived.as_ref()).is_some_and(|archived| has_begun(archived, id))
             }));
-        let mut extended = self.archived.clone().unwrap_or_else(|| excerpt.clone());
+        let mut extended = extended.unwrap_or_else(|| excerpt.clone());
         extended.append_excerpt(&excerpt)?;
         for id in new_text_tracks {
             copier
@@ -195,7 +235,37 @@ impl Archiver<'_> {
                 .await?;
         }
         self.archived = Some(extended);
-        Ok(Some(msns.end - msns.start))
+        result.map(|()| Some(excerpt.msns.end - start_msn))
+    }
+
+    /// Copies the segments that the tracks `ids` have got at numbers which `archived` already has.
+    async fn backfill_tracks(
+        &self,
+        copier: &mut MediaCopier<'_>,
+        archived: &mut Excerpt,
+        ids: &[TrackId],
+    ) -> Result<()> {
+        let mut next_msn = archived.msns.start;
+        while !ids.is_empty() && next_msn < archived.msns.end {
+            let excerpt = self.origins.fetch_excerpt(Some(next_msn)).await?;
+            ensure!(
+                Some(excerpt.stream.epoch) == self.continued_epoch,
+                "the stream has changed its epoch; run the command again"
+            );
+            // A further track has been added, and is catching up.
+            if excerpt.msns.end <= next_msn {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            let msns = excerpt.msns.start..excerpt.msns.end.min(archived.msns.end);
+            let epoch = archived.stream.epoch;
+            (copier.copy_segments((&excerpt.stream, ids), epoch, msns, None, &mut 0)).await?;
+            for &id in ids {
+                archived.backfill_track(id, &excerpt)?;
+            }
+            next_msn = excerpt.msns.end;
+        }
+        Ok(())
     }
 
     /// Returns `None` if the archive has no segment.
@@ -205,15 +275,24 @@ impl Archiver<'_> {
         };
         let mut encoded = Vec::new();
         encode_frame(archived, &mut encoded);
-        (self
-            .output
-            .write_file(TIMELINE_PATH, "application/octet-stream", encoded.into()))
-        .await?;
-        for file in manifests::render_manifests(archived) {
-            self.output
-                .write_file(&file.path, file.content_type, file.bytes)
+        let timeline = Manifest {
+            path: TIMELINE_PATH.into(),
+            content_type: "application/octet-stream",
+            bytes: encoded.into(),
+        };
+        for file in [timeline]
+            .into_iter()
+            .chain(manifests::render_manifests(archived))
+        {
+            let mode = match self.is_new {
+                true => PutMode::Create,
+                false => PutMode::Overwrite,
+            };
+            (self.output)
+                .put_file(&file.path, file.content_type, file.bytes, mode)
                 .await?;
         }
+        self.is_new = false;
         self.checkpoint = Some((Instant::now(), archived.msns.end));
         let stream = &archived.stream;
         let tracks = stream
@@ -234,6 +313,7 @@ impl Archiver<'_> {
                 .map(|segment| segment.length())
                 .sum(),
             is_complete: stream.ended,
+            is_interrupted: false,
         }))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use livetier_manifest::{
     Clip, ClipEnd, DashOptions, Delivery, Document, Encoding, PlaylistRequest, Span, StreamListing,
-    TrackFile, TrackListing, render_dash_manifest, render_multivariant_playlist,
+    TrackListing, render_dash_manifest, render_multivariant_playlist,
 };
 use livetier_timeline::{Excerpt, Stream, Track, TrackKind};
 
@@ -49,7 +49,7 @@ pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
         let path = format!(
             "{}/{track_name}/{}",
             stream.epoch,
-            TrackFile::Playlist(span)
+            listing.format_playlist_name(span)
         );
         Some(Manifest::new(path, PLAYLIST_TYPE, &playlist))
     };
@@ -97,5 +97,27 @@ impl Manifest {
             content_type,
             bytes,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_relay::testing::{ScriptedUpstream, build_definition};
+
+    use super::*;
+
+    #[test]
+    fn archive_of_raised_limits_has_the_playlists_that_it_links() {
+        let upstream = ScriptedUpstream::new();
+        upstream.create_stream("final", build_definition(1));
+        for _ in 0..12 {
+            upstream.publish_next_part("final", "v0", "part".into());
+        }
+        let state = upstream.copy_state();
+        let mut archived = (state.timeline().find_stream("final").unwrap()).copy_excerpt(None, 64);
+        archived.stream.has_raised_limits = true;
+        let manifests = render_manifests(&archived);
+        let text = str::from_utf8(&manifests.last().unwrap().bytes).unwrap();
+        assert_eq!(text.lines().last(), Some(&*manifests[0].path));
     }
 }

@@ -49,38 +49,43 @@ impl<'a> MediaCopier<'a> {
         }
     }
 
-    /// Writes the segments `msns` of every track, oldest first, into the directory of `epoch`.
+    /// Writes the segments `msns` of the tracks `ids` into the directory of `epoch`, oldest first.
+    /// It begins no number but the first after `deadline`. `end_msn` follows the numbers that are
+    /// written whole, also if this fails.
     pub async fn copy_segments(
         &mut self,
-        stream: &Stream,
+        (stream, ids): (&Stream, &[TrackId]),
         epoch: Epoch,
         msns: Range<u64>,
+        deadline: Option<Instant>,
+        end_msn: &mut u64,
     ) -> Result<()> {
-        let output = self.output;
-        let tracks =
-            (stream.definition.tracks.iter().zip(&stream.tracks)).map(|(definition, track)| {
-                TrackOutput {
-                    output,
-                    epoch,
-                    definition,
-                    track,
-                }
-            });
-        let segments = msns.clone().flat_map(|msn| {
-            tracks
-                .clone()
-                .filter_map(move |target| Some((target, target.track.get_segment(msn)?)))
-        });
-        stream::iter(segments.filter(|(_, segment)| !segment.is_gap()))
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_SEGMENT_COUNT, |(target, segment)| {
-                self.copy_segment(target, segment)
-            })
-            .await?;
-        for target in tracks {
+        let tracks = Vec::from_iter(ids.iter().map(|&id| TrackOutput {
+            output: self.output,
+            epoch,
+            definition: &stream.definition.tracks[usize::from(id)],
+            track: &stream.tracks[usize::from(id)],
+        }));
+        for target in &tracks {
             target
                 .write_sections(msns.clone(), &mut self.written_sections)
                 .await?;
+        }
+        let (copier, first_msn) = (&*self, msns.start);
+        let is_due =
+            |msn: &u64| *msn == first_msn || deadline.is_none_or(|end| Instant::now() < end);
+        let copy_track = async |(msn, index): (u64, usize)| {
+            let target = tracks[index];
+            if let Some(segment) = target.track.get_segment(msn).filter(|it| !it.is_gap()) {
+                copier.copy_segment(target, segment).await?;
+            }
+            anyhow::Ok(msn + u64::from(index + 1 == tracks.len()))
+        };
+        let items = (msns.take_while(is_due))
+            .flat_map(|msn| (0..tracks.len()).map(move |index| (msn, index)));
+        let mut copies = stream::iter(items.map(copy_track)).buffered(CONCURRENT_SEGMENT_COUNT);
+        while let Some(msn) = copies.try_next().await? {
+            *end_msn = msn;
         }
         Ok(())
     }

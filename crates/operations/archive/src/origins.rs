@@ -1,7 +1,11 @@
 //! Reads a stream's timeline and segments from any origin.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -9,6 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use livetier_node::{ClusterAccess, TokenScope};
 use livetier_timeline::{Checksum, Excerpt, Segment};
+use parking_lot::Mutex;
 use reqwest::{Client, StatusCode};
 use tokio::time::{Instant, sleep};
 
@@ -17,34 +22,44 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The limit until an origin has answered once, so that a wrong address gets a quick error.
 const FIRST_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-/// An archive that follows a stream outlasts a power cut of the origins.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(1800);
+/// An archive that follows a stream outlasts a power cut of the origins, or an outage of its output.
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Stays with one origin until that fails.
 pub(crate) struct OriginClient {
+    config_path: PathBuf,
+    stream: String,
+    access: Mutex<Arc<OriginAccess>>,
+    origin_index: AtomicUsize,
+    has_succeeded: AtomicBool,
+}
+
+/// What the configuration and the files that it names provide.
+struct OriginAccess {
     client: Client,
     token: String,
     /// The URL of the stream at each origin.
     urls: Vec<String>,
-    origin_index: AtomicUsize,
-    reply_count: AtomicUsize,
+}
+
+/// Why an origin has not supplied a resource.
+enum Failure {
+    /// The origin may supply it later.
+    Unavailable(anyhow::Error),
+    /// This origin has answered without it, and another may have it.
+    Unusable(anyhow::Error),
+    /// Every origin would answer the same.
+    Refused(anyhow::Error),
 }
 
 impl OriginClient {
-    pub fn new(access: &ClusterAccess, stream: &str) -> Result<Self> {
-        let builder = access.config.create_client_builder()?;
-        let urls = access.origin_urls().into_iter();
+    pub fn load(config_path: &Path, stream: &str) -> Result<Self> {
         Ok(Self {
-            client: builder
-                .connect_timeout(CONNECT_TIMEOUT)
-                .read_timeout(READ_TIMEOUT)
-                .build()?,
-            token: access.read_token(TokenScope::Admin)?,
-            urls: urls
-                .map(|url| format!("{url}/v1/streams/{stream}"))
-                .collect(),
+            config_path: config_path.into(),
+            stream: stream.into(),
+            access: Mutex::new(OriginAccess::load(config_path, stream)?.into()),
             origin_index: AtomicUsize::new(0),
-            reply_count: AtomicUsize::new(0),
+            has_succeeded: AtomicBool::new(false),
         })
     }
 
@@ -63,44 +78,41 @@ impl OriginClient {
             .await
     }
 
-    /// Tries the next origin after a failed transfer, a server error or an error of `parse`.
+    /// Tries the origins in turn. Fails when all have given an unusable answer, twice in a row.
     async fn fetch_and_parse<T>(
         &self,
         path: &str,
         parse: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let (started_at, mut parse_error_count) = (Instant::now(), 0);
+        let (started_at, mut unusable_count) = (Instant::now(), 0);
+        let mut index = self.origin_index.load(Ordering::Relaxed);
         for attempt in 0_u64.. {
-            let index = self.origin_index.load(Ordering::Relaxed);
-            let url = format!("{}/{path}", self.urls[index]);
-            let error = match self.fetch_reply(&url).await {
-                Ok((StatusCode::OK, body)) => match parse(body) {
-                    Ok(value) => return Ok(value),
-                    Err(error) if parse_error_count == self.urls.len() => {
-                        return Err(error.context(url));
-                    }
-                    Err(error) => {
-                        parse_error_count += 1;
-                        error
-                    }
-                },
-                Ok((status, body)) => {
-                    let reply: serde_json::Value =
-                        serde_json::from_slice(&body).unwrap_or_default();
-                    let error = anyhow!(
-                        "{status}: {}",
-                        reply["error"].as_str().unwrap_or("no cause given")
+            let access = self.access.lock().clone();
+            let url = format!("{}/{path}", access.urls[index % access.urls.len()]);
+            let body = access.fetch_body(&url).await;
+            let error = match body.and_then(|body| parse(body).map_err(Failure::Unusable)) {
+                Ok(value) => {
+                    self.origin_index.store(index, Ordering::Relaxed);
+                    self.has_succeeded.store(true, Ordering::Relaxed);
+                    return Ok(value);
+                }
+                Err(Failure::Refused(error)) => bail!("{url} answered {error}"),
+                Err(Failure::Unusable(error)) => {
+                    unusable_count += 1;
+                    ensure!(
+                        unusable_count < 2 * access.urls.len(),
+                        "no origin supplies {path}: {url}: {error:#}"
                     );
-                    ensure!(!status.is_client_error(), "{url} answered {error}");
                     error
                 }
-                Err(error) => error,
+                Err(Failure::Unavailable(error)) => {
+                    unusable_count = 0;
+                    error
+                }
             };
-            let has_answered = self.reply_count.load(Ordering::Relaxed) > 0;
-            let timeout = if has_answered {
-                RETRY_TIMEOUT
-            } else {
-                FIRST_RETRY_TIMEOUT
+            let timeout = match self.has_succeeded.load(Ordering::Relaxed) {
+                true => RETRY_TIMEOUT,
+                false => FIRST_RETRY_TIMEOUT,
             };
             if started_at.elapsed() > timeout {
                 bail!("no origin has answered for {timeout:?}: {url}: {error:#}");
@@ -108,17 +120,54 @@ impl OriginClient {
             if attempt % 100 == 0 {
                 tracing::warn!("trying the next origin: {url}: {error:#}");
             }
-            self.origin_index
-                .store((index + 1) % self.urls.len(), Ordering::Relaxed);
+            index += 1;
             sleep(RETRY_DELAY).await;
+            // The operator may have changed the authority, the token or an origin's address.
+            match OriginAccess::load(&self.config_path, &self.stream) {
+                Ok(access) => *self.access.lock() = access.into(),
+                Err(error) => tracing::warn!("keeping the previous configuration: {error:#}"),
+            }
         }
         unreachable!("the attempts have no limit")
     }
+}
 
-    async fn fetch_reply(&self, url: &str) -> Result<(StatusCode, Bytes)> {
-        let response = self.client.get(url).bearer_auth(&self.token).send().await?;
-        self.reply_count.fetch_add(1, Ordering::Relaxed);
-        Ok((response.status(), response.bytes().await?))
+impl OriginAccess {
+    fn load(config_path: &Path, stream: &str) -> Result<Self> {
+        let access = ClusterAccess::load(config_path)?;
+        let urls = access.origin_urls().into_iter();
+        let urls = Vec::from_iter(urls.map(|url| format!("{url}/v1/streams/{stream}")));
+        ensure!(!urls.is_empty(), "{} has no origin", config_path.display());
+        Ok(Self {
+            client: (access.config.create_client_builder()?)
+                .connect_timeout(CONNECT_TIMEOUT)
+                .read_timeout(READ_TIMEOUT)
+                .build()?,
+            token: access.read_token(TokenScope::Admin)?,
+            urls,
+        })
+    }
+
+    async fn fetch_body(&self, url: &str) -> Result<Bytes, Failure> {
+        let response = self.client.get(url).bearer_auth(&self.token).send().await;
+        let response = response.map_err(|error| Failure::Unavailable(error.into()))?;
+        let (status, body) = (response.status(), response.bytes().await);
+        if status == StatusCode::OK {
+            // An origin cuts the body at a part of which no origin has the bytes.
+            return body.map_err(|error| match error.is_timeout() {
+                true => Failure::Unavailable(error.into()),
+                false => Failure::Unusable(anyhow!(error).context("a part may be lost")),
+            });
+        }
+        let reply: serde_json::Value =
+            serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
+        let cause = reply["error"].as_str().unwrap_or("no cause given");
+        let error = anyhow!("{status}: {cause}");
+        Err(match status {
+            StatusCode::UNAUTHORIZED => Failure::Unusable(error),
+            _ if status.is_client_error() => Failure::Refused(error),
+            _ => Failure::Unavailable(error),
+        })
     }
 }
 
@@ -134,4 +183,50 @@ fn verify_segment(segment: &Segment, mut body: &[u8]) -> Result<()> {
     }
     ensure!(body.is_empty(), "the segment is too long");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, routing::get};
+
+    use super::*;
+
+    /// Fetches from three origins, of which each replies with the body of the same index, or with 401.
+    async fn fetch_from_origins(bodies: [Option<&'static str>; 3]) -> Result<Bytes> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut router = Router::new();
+        for (index, body) in bodies.into_iter().enumerate() {
+            let send_reply = async move || body.ok_or(StatusCode::UNAUTHORIZED);
+            router = router.route(&format!("/{index}/segment"), get(send_reply));
+        }
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let access = OriginAccess {
+            client: Client::builder().no_proxy().build().unwrap(),
+            token: String::new(),
+            urls: Vec::from_iter((0..3).map(|index| format!("http://{address}/{index}"))),
+        };
+        let origins = OriginClient {
+            config_path: PathBuf::new(),
+            stream: String::new(),
+            access: Mutex::new(access.into()),
+            origin_index: AtomicUsize::new(0),
+            has_succeeded: AtomicBool::new(true),
+        };
+        let parse = |body: Bytes| (body == "whole").then_some(body).context("it is too short");
+        origins.fetch_and_parse("segment", parse).await
+    }
+
+    #[tokio::test]
+    async fn request_fails_only_if_no_origin_has_a_usable_answer() {
+        let result = fetch_from_origins([None, Some("who"), Some("whole")]).await;
+        assert_eq!(result.unwrap(), "whole");
+        let error = fetch_from_origins([None, Some("who"), None]).await;
+        assert!(
+            error
+                .unwrap_err()
+                .to_string()
+                .contains("no origin supplies")
+        );
+    }
 }

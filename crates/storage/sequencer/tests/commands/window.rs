@@ -102,3 +102,84 @@ fn track_that_begins_late_gets_gaps_and_shortens_no_excerpt() {
         }
     }
 }
+
+/// Continues `joined` as an archive does.
+fn continue_excerpt(joined: &mut livetier_timeline::Excerpt, fixture: &Fixture) {
+    let later = fixture.stream().copy_excerpt(Some(joined.msns.end - 1), 64);
+    for id in joined.find_late_tracks(&later) {
+        let source = fixture.stream().copy_excerpt(Some(joined.msns.start), 64);
+        joined.backfill_track(id, &source).unwrap();
+    }
+    joined.append_excerpt(&later).unwrap();
+}
+
+fn list_media_msns(track: &livetier_timeline::Track) -> Vec<u64> {
+    let segments = track.segments().iter().filter(|segment| !segment.is_gap());
+    segments.map(|segment| segment.header.msn).collect()
+}
+
+#[test]
+fn track_whose_uploads_begin_late_keeps_its_start() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0], 0..2);
+    let mut joined = fixture.stream().copy_excerpt(None, 64);
+    assert_eq!(joined.msns, 0..2);
+    fixture.publish_segments(&[1], 0..2);
+    fixture.publish_segments(&[0, 1], 2..4);
+    continue_excerpt(&mut joined, &fixture);
+    assert_eq!(list_media_msns(&joined.stream.tracks[1]), [0, 1, 2, 3]);
+}
+
+#[test]
+fn segment_of_a_leading_track_is_joined_before_it_expires() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..3);
+    fixture.put_part(0, 3, 0).unwrap();
+    let mut joined = fixture.stream().copy_excerpt(None, 64);
+    for _ in 0..100 {
+        fixture.advance_clock(1);
+        continue_excerpt(&mut joined, &fixture);
+    }
+    assert!(fixture.stream().tracks[0].segments().is_empty());
+    fixture.insert_discontinuity(None);
+    fixture.publish_segments(&[0, 1], 4..6);
+    continue_excerpt(&mut joined, &fixture);
+    let msns = Vec::from_iter(joined.stream.tracks.iter().map(list_media_msns));
+    assert_eq!(msns, [vec![0, 1, 2, 3, 4, 5], vec![0, 1, 2, 4, 5]]);
+    assert_eq!(joined.stream.tracks[1].segments().len(), 6);
+}
+
+#[test]
+fn leading_gaps_of_an_ended_excerpt_name_another_track() {
+    let mut fixture = Fixture::with_tracks(&["video", "video"], 7200);
+    fixture.publish_segments(&[0], 0..2);
+    fixture.insert_discontinuity(None);
+    fixture.publish_segments(&[0, 1], 2..4);
+    let stream = fixture.stream().copy_excerpt(None, 64).to_ended_stream();
+    let substitutes = (stream.tracks[1].segments().iter())
+        .map(|segment| segment.substitute.map(|substitute| substitute.track.0));
+    assert_eq!(Vec::from_iter(substitutes), [Some(0), Some(0), None, None]);
+}
+
+#[test]
+fn events_of_an_ended_excerpt_have_distinct_identifiers() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..1);
+    let mut joined = fixture.stream().copy_excerpt(None, 64);
+    for first_msn in [1, 61] {
+        let request = serde_json::json!({"id": "goal", "program_date_us": null, "content": {}});
+        let command = Command::AddEvent {
+            stream: STREAM.into(),
+            request: serde_json::from_value(request).unwrap(),
+        };
+        fixture.apply_command(command).unwrap();
+        for msn in first_msn..first_msn + 60 {
+            fixture.publish_segments(&[0, 1], msn..msn + 1);
+            fixture.advance_clock(2);
+            continue_excerpt(&mut joined, &fixture);
+        }
+    }
+    let events = joined.to_ended_stream().events;
+    let ids = events.iter().map(|listed| &*listed.event.id);
+    assert_eq!(Vec::from_iter(ids), ["goal", "goal-2"]);
+}
