@@ -1,8 +1,12 @@
 //! The `start` and `end` parameters. The stream's first segment has the date 0 and the number 0.
 
+use livetier_relay::testing::build_definition;
 use reqwest::Version;
 
-use crate::fixture::TestEdge;
+use crate::{
+    fixture::{STREAM, TestEdge, create_part},
+    playback::Playback,
+};
 
 test_both_versions!(
     finished_clip_has_the_live_uris_and_ignores_directives,
@@ -62,4 +66,18 @@ async fn steered_documents_keep_their_clip(version: Version) {
         let reloaded = edge.fetch_text(&path).await;
         assert!(reloaded.contains("startNumber=\"2\""), "{reloaded}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn multivariant_playlist_waits_for_the_listing_of_every_track() {
+    let mut playback = Playback::start_with_definition(false, build_definition(2)).await;
+    // The first media of `v1` is committed, and its bytes take 300 ms to arrive.
+    let key = (playback.upstream).publish_next_part(STREAM, "v1", create_part(0));
+    let script = playback.upstream.script_fetch(key);
+    tokio::spawn(async move {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        script.send_chunk(create_part(0));
+    });
+    let text = playback.fetch_text(0, "/master.m3u8?start=0").await;
+    assert!(text.contains("/v0/") && text.contains("/v1/"), "{text}");
 }
