@@ -49,6 +49,11 @@ sub vcl_deliver {
         set req.http.Livetier-Cache-Token = "CACHE_TOKEN";
         return (restart);
     }
+    # The edge has built this redirect from a URL without the token.
+    if (req.http.Livetier-Token && req.restarts > 0 && resp.http.Location) {
+        set resp.http.Location =
+            regsub(resp.http.Location, "^([^?]+)\??(.*)$", "\1?\2&token=") + req.http.Livetier-Token;
+    }
     # A cache beyond this one would not check the token.
     if (req.http.Livetier-Token && resp.http.Cache-Control ~ "^max-age") {
         set resp.http.Cache-Control = "private, " + resp.http.Cache-Control;

@@ -1,9 +1,17 @@
 // The configurations of deploy/ for Varnish and nginx, in front of a protected stream.
 
+import { once } from "node:events";
+import { get } from "node:http";
 import { expect } from "@playwright/test";
 import { test } from "./support/fixtures";
 import { fetchStatus } from "./support/processes";
 import { CDN_STARTERS } from "./support/proxies";
+
+async function fetchStatusFrom(localAddress: string, url: string, headers = {}) {
+  const [response] = await once(get(url, { localAddress, headers, agent: false }), "response");
+  response.resume();
+  return response.statusCode;
+}
 
 for (const [name, startCdn] of Object.entries(CDN_STARTERS)) {
   test(`${name} shares a protected stream among viewers, and checks their tokens on a hit`, async ({
@@ -40,11 +48,13 @@ for (const [name, startCdn] of Object.entries(CDN_STARTERS)) {
     expect(hit.headers.get("x-cache") ?? hit.headers.get("x-varnish")).toMatch(/HIT|\d \d/);
     expect(hit.headers.get("cache-control")).toContain("private");
 
-    const localToken = await createToken(`--stream ${stream} --networks 192.0.2.1`);
-    const fetchFrom = (address: string) =>
-      fetch(`${origin}${path}?token=${localToken}`, { headers: { "x-forwarded-for": address } });
-    expect((await fetchFrom("192.0.2.1")).status).toBe(200);
-    expect((await fetchFrom("192.0.2.2")).status).toBe(403);
+    const localToken = await createToken(`--stream ${stream} --networks 127.0.0.2`);
+    const localUrl = `${origin}${path}?token=${localToken}`;
+    expect(await fetchStatusFrom("127.0.0.2", localUrl)).toBe(200);
+    expect(await fetchStatusFrom("127.0.0.3", localUrl)).toBe(403);
+    expect(await fetchStatusFrom("127.0.0.3", localUrl, { "x-forwarded-for": "127.0.0.2" })).toBe(
+      403,
+    );
 
     const invalidTokens = [
       `${token}x`,

@@ -32,7 +32,11 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
-    let client = ControlClient::new(arguments.location.load_access()?.config.into())?;
+    let config = arguments.location.load_access()?.config;
+    // Only the operator's machine and the edges have this file.
+    let playback_keys = livetier_edge::PlaybackKeys::load_required(&config).ok();
+    let mut client = ControlClient::new(config.into())?;
+    client.expect_own_files(playback_keys.map(|keys| keys.compute_checksum()));
     let report = client.collect_report_with_providers().await;
     if arguments.json {
         print_json(&report)?;

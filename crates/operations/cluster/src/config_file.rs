@@ -35,6 +35,9 @@ pub fn write_config(path: &Path, config: &Config) -> Result<()> {
             document[key.as_str()] = format_section(value)?;
         }
     }
+    // A new table would otherwise follow the table that precedes it in the document.
+    let is_nodes = |key: &toml_edit::Key| key.get() == "nodes";
+    document.sort_values_by(|first, _, second, _| is_nodes(first).cmp(&is_nodes(second)));
     if let Some(nodes) = document["nodes"].as_array_of_tables_mut() {
         for node in nodes.iter_mut() {
             let role = node

@@ -23,6 +23,7 @@ async fn connect_to_shield(client: &NodeTls, server: &NodeTls) -> io::Result<Ide
     let client_stream = TcpStream::connect(listener.local_addr()?).await?;
     let (server_stream, _) = listener.accept().await?;
     let shield = Identity {
+        pool_name: None,
         name: "shield-1".to_owned(),
         role: Role::Shield,
     };
@@ -199,4 +200,36 @@ fn pool_needs_a_wildcard_host_and_names_of_its_own() {
         let message = config.validate().unwrap_err().to_string();
         assert!(message.starts_with(expected), "{message}");
     }
+}
+
+#[tokio::test]
+async fn member_is_revoked_although_its_name_fits_another_pool() {
+    let cluster = create_cluster_with_pools();
+    let (config, shield) = (cluster.config(), load_tls(cluster.config(), "shield-1"));
+    let member = load_member_tls(config, "a-auto-7");
+    let identity = connect_to_shield(&member, &shield).await.unwrap();
+    let mut renamed = config.clone();
+    renamed.pools[0].name = "a".into();
+    for (config, is_revoked) in [(config, false), (&renamed, true)] {
+        let shield = load_tls(config, "shield-1");
+        let removal = std::pin::pin!(shield.wait_until_removed(&identity));
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert_eq!(removal.poll(&mut context).is_ready(), is_revoked);
+    }
+}
+
+#[test]
+fn first_pool_is_written_before_the_origins() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, cluster) = (
+        directory.path().join("livetier.toml"),
+        create_cluster_with_pools(),
+    );
+    let mut without_pools = cluster.config().clone();
+    without_pools.pools.clear();
+    for config in [&without_pools, cluster.config()] {
+        livetier_cluster::write_config(&path, config).unwrap();
+    }
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.rfind("[[pools]]").unwrap() < text.rfind("[[nodes]]").unwrap());
 }

@@ -20,6 +20,8 @@ pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ControlClient {
     pub(crate) config: Arc<Config>,
     pub(crate) http: reqwest::Client,
+    /// See [`Self::expect_own_files`].
+    expected: Option<NodeStatus>,
 }
 
 impl ControlClient {
@@ -29,14 +31,29 @@ impl ControlClient {
             .create_client_builder()?
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
-        Ok(Self { config, http })
+        Ok(Self {
+            config,
+            http,
+            expected: None,
+        })
+    }
+
+    /// Makes the reports compare each node with this client's configuration, instead of with most
+    /// nodes. The same holds for the playback keys, if `playback_keys_checksum` is given.
+    pub fn expect_own_files(&mut self, playback_keys_checksum: Option<String>) {
+        self.expected = Some(NodeStatus {
+            access_checksum: self.config.compute_access_checksum(),
+            origin_addresses: Some(self.config.format_origin_addresses()),
+            playback_keys_checksum,
+            ..NodeStatus::default()
+        });
     }
 
     /// Asks all nodes for their status, concurrently, and then the members of pools that the shields name.
     pub async fn collect_report(&self) -> ClusterReport {
         let mut reports = self.fetch_reports(&self.config.nodes).await;
         reports.extend(self.fetch_reports(&self.list_members(&reports)).await);
-        ClusterReport::new(reports)
+        ClusterReport::new(reports, self.expected.as_ref())
     }
 
     /// Returns the entry of the node `name`, or of the running member of a pool with that name.

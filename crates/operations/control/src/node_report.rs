@@ -16,6 +16,9 @@ pub struct NodeReport {
     pub health: Health,
     /// Why the node is unreachable, or its warnings and encoder errors.
     pub problems: Vec<String>,
+    /// Its access rules or its addresses of the origins are not the expected ones.
+    #[serde(default)]
+    pub has_other_configuration: bool,
     /// `None` if the node is unreachable.
     pub status: Option<NodeStatus>,
 }
@@ -51,6 +54,7 @@ impl NodeReport {
             url: node.https_url(),
             http_url: node.http_url(),
             admin_url: node.admin_url(),
+            has_other_configuration: false,
             health,
             problems,
             status: status.ok(),

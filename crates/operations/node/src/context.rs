@@ -199,7 +199,7 @@ impl NodeContext {
             uptime_ms: self.0.start_time.elapsed().as_millis() as u64,
             has_reload_failed: errors.keys().any(|&subject| subject != NODE_ENTRY_SUBJECT),
             access_checksum: self.config().compute_access_checksum(),
-            origin_addresses: Some(format_origin_addresses(&self.config())),
+            origin_addresses: Some(self.config().format_origin_addresses()),
             warnings: errors.into_values().collect(),
             ..NodeStatus::default()
         };
@@ -242,12 +242,14 @@ impl NodeContext {
 }
 
 /// Other listeners can be behind a different proxy for each node.
-fn format_origin_addresses(config: &Config) -> String {
-    let mut urls = Vec::from_iter(
-        config
-            .nodes_with_role(Role::Origin)
-            .map(NodeConfig::admin_url),
-    );
-    urls.sort_unstable();
-    urls.join(" ")
+impl Config {
+    /// Returns the value of [`NodeStatus::origin_addresses`].
+    pub fn format_origin_addresses(&self) -> String {
+        let mut urls = Vec::from_iter(
+            self.nodes_with_role(Role::Origin)
+                .map(NodeConfig::admin_url),
+        );
+        urls.sort_unstable();
+        urls.join(" ")
+    }
 }

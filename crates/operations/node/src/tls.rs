@@ -48,6 +48,8 @@ const IDENTITY_SUFFIX: &str = ".livetier.internal";
 pub struct Identity {
     pub name: String,
     pub role: Role,
+    /// The name in the certificate of a pool's member.
+    pub pool_name: Option<String>,
 }
 
 /// A node's certificates. Clones share them, and new connections use the latest reloaded files.
@@ -69,6 +71,7 @@ impl Identity {
         let dns_name = certificate.valid_dns_names().next()?;
         let (name, role) = dns_name.strip_suffix(IDENTITY_SUFFIX)?.split_once('.')?;
         Some(Self {
+            pool_name: None,
             name: name.to_owned(),
             role: role.parse().ok()?,
         })
@@ -79,6 +82,7 @@ impl NodeConfig {
     /// The identity that this node's certificate must have.
     pub fn identity(&self) -> Identity {
         Identity {
+            pool_name: None,
             name: self.name.clone(),
             role: self.role,
         }
@@ -188,7 +192,11 @@ impl NodeTls {
             let cause = format!("{name:?} is not a name in the pool {}", certified.name);
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, cause));
         }
-        Ok(Identity { name, ..certified })
+        Ok(Identity {
+            name,
+            role: certified.role,
+            pool_name: Some(certified.name),
+        })
     }
 
     /// Returns the current configuration of a client of another node.
@@ -205,10 +213,13 @@ impl NodeTls {
     /// Waits until `peer`, or its pool, leaves the configuration, which revokes its open connections.
     pub async fn wait_until_removed(&self, peer: &Identity) {
         let mut changes = self.credentials.subscribe();
-        let is_removed = |credentials: &Credentials| {
-            !credentials.listed_identities.contains(peer)
-                && !(credentials.pool_names.iter()).any(|pool| is_member_name(pool, &peer.name))
+        let certified = Identity {
+            name: peer.pool_name.as_ref().unwrap_or(&peer.name).clone(),
+            role: peer.role,
+            pool_name: None,
         };
+        let is_removed =
+            |credentials: &Credentials| !credentials.listed_identities.contains(&certified);
         let _ = changes.wait_for(is_removed).await;
     }
 

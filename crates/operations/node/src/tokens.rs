@@ -34,7 +34,7 @@ impl Config {
     }
 
     /// Returns a checksum of the tokens, the protected streams and the revocations, whatever their order.
-    pub(crate) fn compute_access_checksum(&self) -> String {
+    pub fn compute_access_checksum(&self) -> String {
         let tokens = self
             .tokens
             .iter()

@@ -76,7 +76,7 @@ impl PlaybackKeys {
     }
 
     /// Identifies the keys, whatever their order, without revealing them.
-    pub(crate) fn compute_checksum(&self) -> String {
+    pub fn compute_checksum(&self) -> String {
         let tags = self.0.iter().map(|(_, key)| hmac::sign(key, b"checksum"));
         let mut tags: Vec<_> = tags
             .map(|tag| BASE64_URL_SAFE_NO_PAD.encode(&tag.as_ref()[..6]))

@@ -1,5 +1,7 @@
 //! The state of one response, common to both HTTP versions.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use http::{HeaderValue, StatusCode, header};
@@ -30,6 +32,8 @@ pub struct Exchange {
     phase: Phase,
     unsent_head: Option<ResponseHead>,
     pub rewrite: Option<HeadRewrite>,
+    /// See [`crate::Responder::count_earlier_responses`].
+    pub byte_counter: Option<Arc<AtomicU64>>,
     body: ChunkQueue,
     /// The part of the declared length that the handler has yet to supply.
     missing_bytes: Option<u64>,
@@ -60,6 +64,7 @@ impl Exchange {
             phase: Phase::Held,
             unsent_head: None,
             rewrite: None,
+            byte_counter: None,
             body: ChunkQueue::default(),
             missing_bytes: None,
             is_head_request: method == Method::Head,
@@ -194,8 +199,12 @@ impl Exchange {
 
     /// Replaces the response, of which nothing has been sent, with `other`.
     pub fn replace_response(&mut self, other: Self) {
-        let rewrite = self.rewrite.take();
-        *self = Self { rewrite, ..other };
+        let (rewrite, byte_counter) = (self.rewrite.take(), self.byte_counter.take());
+        *self = Self {
+            rewrite,
+            byte_counter,
+            ..other
+        };
     }
 
     /// The body bytes that can be sent. The last byte of a declared length waits until the handler
@@ -257,6 +266,9 @@ impl Exchange {
         batch.push_from_queue(&mut self.body, count);
         self.progress_bytes += count;
         self.written_bytes += count;
+        if let Some(counter) = &self.byte_counter {
+            counter.fetch_add(count as u64, Ordering::Relaxed);
+        }
     }
 
     /// Returns true once after a full response has drained.

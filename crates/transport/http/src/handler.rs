@@ -1,6 +1,8 @@
 //! The contract between a worker thread and the application.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use crate::{Chunk, HeadRewrite, Request, RequestId, ResponseHead};
@@ -105,6 +107,10 @@ pub trait Responder {
 
     /// Returns the body bytes that wait on the HTTP/2 connection of `id`, and otherwise 0.
     fn count_queued_bytes(&self, id: RequestId) -> usize;
+
+    /// Makes the other responses that the HTTP/2 connection of `id` has not sent yet add their body
+    /// bytes to `counter`, unless they have one. Each keeps a reference to it until it ends.
+    fn count_earlier_responses(&mut self, _id: RequestId, _counter: &Arc<AtomicU64>) {}
 
     /// Closes the connection of `id` once its current requests are answered (GOAWAY or
     /// `Connection: close`). Call it before answering `id`.

@@ -1,6 +1,7 @@
 //! A thread's connections, and the [`Responder`] through which its handler reaches them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -181,6 +182,13 @@ impl Responder for ConnectionTable {
         match slot.map(|slot| &slot.connection.session) {
             Some(Session::Http2(session)) => session.count_queued_bytes(),
             _ => 0,
+        }
+    }
+
+    fn count_earlier_responses(&mut self, id: RequestId, counter: &Arc<AtomicU64>) {
+        let slot = (self.slots.get_mut(to_slot_index(id))).filter(|slot| slot.id == id.connection);
+        if let Some(Session::Http2(session)) = slot.map(|slot| &mut slot.connection.session) {
+            session.count_other_responses(id.stream, counter);
         }
     }
 

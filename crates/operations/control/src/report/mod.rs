@@ -45,8 +45,9 @@ pub struct ClusterReport {
 }
 
 impl ClusterReport {
-    pub(crate) fn new(mut nodes: Vec<NodeReport>) -> Self {
-        report_access_differences(&mut nodes);
+    /// `expected` has the checksums of the operator's own files, if the nodes must have those.
+    pub(crate) fn new(mut nodes: Vec<NodeReport>, expected: Option<&NodeStatus>) -> Self {
+        report_access_differences(&mut nodes, expected);
         let origins = nodes
             .iter()
             .filter(|node| node.role == Role::Origin)
@@ -105,16 +106,11 @@ impl ClusterReport {
 
     /// Whether every node is ready or deliberately drained, and all use the same configuration.
     pub fn has_healthy_nodes(&self) -> bool {
-        let statuses = self.nodes.iter().flat_map(|node| &node.status);
-        let has_equal_access = ACCESS_CHECKSUMS.iter().all(|(_, get_checksum)| {
-            let checksums: BTreeSet<_> = statuses.clone().filter_map(get_checksum).collect();
-            checksums.len() <= 1
-        });
-        self.nodes
-            .iter()
-            .all(|node| matches!(node.health, Health::Ready | Health::Drained))
-            && statuses.into_iter().all(|status| !status.has_reload_failed)
-            && has_equal_access
+        self.nodes.iter().all(|node| {
+            matches!(node.health, Health::Ready | Health::Drained)
+                && !node.has_other_configuration
+                && node.status.iter().all(|status| !status.has_reload_failed)
+        })
     }
 }
 
@@ -128,8 +124,8 @@ fn sum_stream_figures(nodes: &[NodeReport], stream_name: &str) -> StreamFigures 
     })
 }
 
-/// Adds a problem to each node whose access rules are not those of most nodes.
-fn report_access_differences(nodes: &mut [NodeReport]) {
+/// Adds a problem to each node whose access rules are not those of `expected`, or else of most nodes.
+fn report_access_differences(nodes: &mut [NodeReport], expected: Option<&NodeStatus>) {
     for (subject, get_checksum) in ACCESS_CHECKSUMS {
         let mut counts = BTreeMap::<String, usize>::new();
         for checksum in nodes
@@ -139,15 +135,20 @@ fn report_access_differences(nodes: &mut [NodeReport]) {
         {
             *counts.entry(checksum.clone()).or_default() += 1;
         }
-        let (expected, _) = counts
+        let (most_common, _) = counts
             .into_iter()
             .max_by_key(|&(_, count)| count)
             .unwrap_or_default();
+        let (expected, source) = match expected.and_then(get_checksum) {
+            Some(checksum) => (checksum, "this command's files; distribute those"),
+            None => (&most_common, "other nodes"),
+        };
         for node in &mut *nodes {
             let checksum = node.status.as_ref().and_then(get_checksum);
-            if checksum.is_some_and(|checksum| *checksum != expected) {
+            if checksum.is_some_and(|checksum| checksum != expected) {
+                node.has_other_configuration = true;
                 node.problems
-                    .push(format!("its {subject} differ from those of other nodes"));
+                    .push(format!("its {subject} differ from those of {source}"));
             }
         }
     }

@@ -18,7 +18,7 @@ fn create_report(change: impl FnOnce(&mut [Value])) -> ClusterReport {
         })
     }));
     change(&mut nodes);
-    ClusterReport::new(serde_json::from_value(nodes.into()).unwrap())
+    ClusterReport::new(serde_json::from_value(nodes.into()).unwrap(), None)
 }
 
 fn set_origin_field(nodes: &mut [Value], field: &str, value: Value) {
@@ -106,5 +106,19 @@ fn node_with_other_tokens_or_playback_keys_fails_the_check() {
         assert!(!report.has_healthy_nodes() && !report.is_healthy());
         let problem_counts = report.nodes.iter().map(|node| node.problems.len());
         assert!(problem_counts.eq([0, 1, 0, 0, 0, 0]));
+    }
+}
+
+#[test]
+fn nodes_that_all_lack_the_operators_rules_fail_the_check() {
+    let nodes = create_report(|_| {}).nodes;
+    for (access_checksum, is_healthy) in [("", true), ("revoked", false)] {
+        let expected = NodeStatus {
+            access_checksum: access_checksum.into(),
+            ..NodeStatus::default()
+        };
+        let report = ClusterReport::new(nodes.clone(), Some(&expected));
+        assert_eq!(report.has_healthy_nodes(), is_healthy);
+        assert!((report.nodes.iter()).all(|node| node.problems.is_empty() == is_healthy));
     }
 }

@@ -1,15 +1,19 @@
-//! Attributes each connection's bytes and reported stalls to the stream of its latest request.
+//! Attributes each connection's bytes and reported stalls to the stream of its latest request. The
+//! responses that are still unsent at a change keep their stream and their viewer.
 //! See `journal/stream-figures.md`.
 
 use std::{
     cell::Cell,
     collections::HashMap,
     rc::Rc,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
-use livetier_http::Request;
+use livetier_http::{Request, RequestId, Responder};
 use livetier_node::status::NodeStatus;
 use livetier_timeline::Epoch;
 use parking_lot::Mutex;
@@ -46,6 +50,8 @@ pub struct Meter {
     account: Option<Box<Account>>,
     /// In Unix seconds.
     stalled_at_s: u64,
+    /// The connection's earlier meters, each with the bytes of its responses that it has not counted yet.
+    earlier: Vec<(Meter, Arc<AtomicU64>)>,
 }
 
 /// A viewer's usage on one connection that is not in the ledger yet. Dropping it adds that.
@@ -87,14 +93,15 @@ impl Worker {
         connection: &mut Connection,
         request: &Request,
         route: &Route,
+        responder: &mut dyn Responder,
     ) {
         let is_metered = matches!((route.resource, &connection.meter),
             (Resource::Track { epoch, .. }, Some(meter)) if meter.epoch == epoch);
         if !is_metered {
-            self.select_stream(connection, route);
+            self.select_stream(connection, route, request.id, responder);
         }
         if self.environment.config.edge.usage_log {
-            self.select_account(connection);
+            self.select_account(connection, request.id, responder);
         }
         if request.query.contains("bs") || request.cmcd_headers.contains("bs") {
             self.record_stall(connection, request);
@@ -102,14 +109,19 @@ impl Worker {
     }
 
     /// Only a stream that exists gets a counter, so viewers cannot add labels.
-    fn select_stream(&mut self, connection: &mut Connection, route: &Route) {
+    fn select_stream(
+        &mut self,
+        connection: &mut Connection,
+        route: &Route,
+        id: RequestId,
+        responder: &mut dyn Responder,
+    ) {
         let stream = match route.resource {
             Resource::Track { epoch, .. } => self.view.streams.get(&epoch),
             Resource::Document(_) => self.view.find_stream(route.stream_name),
         };
         let stream = stream.map(|stream| (stream.listing.epoch, stream.listing.name.clone()));
         let Some((epoch, name)) = stream.or_else(|| self.tracks.loader.find_stream(route)) else {
-            connection.meter = None;
             return;
         };
         if (connection.meter.as_ref()).is_none_or(|meter| meter.epoch != epoch) {
@@ -118,16 +130,26 @@ impl Worker {
                 let (name, usage) = (name.clone(), Cell::default());
                 Rc::new(StreamCounter { name, usage })
             });
-            connection.meter = Some(Meter {
+            let meter = Meter {
                 epoch,
                 counter: counter.clone(),
                 account: None,
                 stalled_at_s: 0,
-            });
+                earlier: Vec::new(),
+            };
+            match &mut connection.meter {
+                Some(current) => current.replace_with(meter, id, responder),
+                None => connection.meter = Some(meter),
+            }
         }
     }
 
-    fn select_account(&self, connection: &mut Connection) {
+    fn select_account(
+        &self,
+        connection: &mut Connection,
+        id: RequestId,
+        responder: &mut dyn Responder,
+    ) {
         let Some(meter) = &mut connection.meter else {
             return;
         };
@@ -137,7 +159,7 @@ impl Worker {
             account.key.client == client && account.key.viewer.as_deref() == viewer
         };
         if !meter.account.as_deref().is_some_and(is_current) {
-            meter.account = Some(Box::new(Account {
+            let account = Some(Box::new(Account {
                 ledger: self.shared.usage_ledger.clone(),
                 key: UsageKey {
                     stream_name: stream_name.clone(),
@@ -147,6 +169,17 @@ impl Worker {
                 usage: Usage::default(),
                 due_at: self.timer_fired_at + ACCOUNT_INTERVAL,
             }));
+            if meter.account.is_none() {
+                meter.account = account;
+                return;
+            }
+            let next = Meter {
+                counter: meter.counter.clone(),
+                account,
+                earlier: Vec::new(),
+                ..*meter
+            };
+            meter.replace_with(next, id, responder);
         }
     }
 
@@ -173,8 +206,35 @@ impl Meter {
         &self.counter.name
     }
 
+    /// Counts bytes that the socket has taken. Those of earlier responses go to their own meters.
     #[inline]
-    pub fn add_usage(&mut self, usage: Usage, now: Instant) {
+    pub fn add_sent_bytes(&mut self, mut sent_bytes: u64, now: Instant) {
+        let to_usage = |sent_bytes| Usage {
+            sent_bytes,
+            stall_count: 0,
+        };
+        self.earlier.retain_mut(|(meter, counter)| {
+            let share = counter.load(Ordering::Relaxed).min(sent_bytes);
+            sent_bytes -= share;
+            meter.add_usage(to_usage(share), now);
+            counter.fetch_sub(share, Ordering::Relaxed) > share || Arc::strong_count(counter) > 1
+        });
+        self.add_usage(to_usage(sent_bytes), now);
+    }
+
+    /// Makes `next` count the response to `id`, and those that follow it.
+    fn replace_with(&mut self, next: Self, id: RequestId, responder: &mut dyn Responder) {
+        let mut previous = std::mem::replace(self, next);
+        self.earlier = std::mem::take(&mut previous.earlier);
+        let counter = Arc::default();
+        responder.count_earlier_responses(id, &counter);
+        if Arc::strong_count(&counter) > 1 {
+            self.earlier.push((previous, counter));
+        }
+    }
+
+    #[inline]
+    fn add_usage(&mut self, usage: Usage, now: Instant) {
         let mut total = self.counter.usage.get();
         total.add(usage);
         self.counter.usage.set(total);

@@ -57,7 +57,7 @@ use crate::{
     sessions::{LingeringSessions, Membership, Sessions},
     steering::Directory,
     token::PlaybackKeys,
-    usage::{Usage, UsageLedger},
+    usage::UsageLedger,
 };
 
 /// The resolution of all timeouts.
@@ -214,7 +214,7 @@ impl Worker {
         if settings.is_protected(route.stream_name) {
             self.authorize_request(connection, request, &route, responder)?;
         }
-        self.meter_request(connection, request, &route);
+        self.meter_request(connection, request, &route, responder);
         self.report.playback_request_total += 1;
         self.report.steering_request_total += u64::from(matches!(
             route.resource,
@@ -364,11 +364,7 @@ impl Handler for Worker {
     #[inline]
     fn record_sent_bytes(&mut self, connection: &mut Connection, sent_bytes: u64) {
         if let Some(meter) = &mut connection.meter {
-            let usage = Usage {
-                sent_bytes,
-                stall_count: 0,
-            };
-            meter.add_usage(usage, self.timer_fired_at);
+            meter.add_sent_bytes(sent_bytes, self.timer_fired_at);
         }
     }
 

@@ -112,6 +112,27 @@ async fn http1_player_with_four_connections_is_one_viewer() {
 }
 
 /// One connection changes its stream and its token, as that of a proxy does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_requests_of_a_connection_do_not_take_the_bytes_of_an_open_response() {
+    let edge = TestEdge::start(Version::HTTP_2, 6).await;
+    let epoch = (edge.upstream).create_stream("other", build_definition(1));
+    (edge.upstream).publish_next_part("other", "v0", "first".into());
+    edge.fetch_text(&format!("/live/other/{epoch}/v0/p0.m4s"))
+        .await;
+    // This also requests a stream that does not exist.
+    let held = edge
+        .hold_request(&format!("/live/other/{epoch}/v0/p1.m4s"))
+        .await;
+    edge.fetch_text("live.m3u8").await;
+    (edge.upstream).publish_next_part("other", "v0", vec![0; 100_000].into());
+    assert_eq!(held.await.unwrap().bytes().await.unwrap().len(), 100_000);
+    wait_until("the part counts for its stream", async || {
+        let figures = edge.context.collect_status().stream_figures;
+        (figures.get("other")).is_some_and(|figures| figures.sent_bytes >= 100_000)
+    })
+    .await;
+}
+
 async fn usage_counts_for_its_stream_and_viewer(version: Version) {
     let mut edge =
         TestEdge::start_with_config(version, 6, |config| config.edge.usage_log = true).await;

@@ -10,6 +10,8 @@ mod send;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub use fields::FieldBuffers;
@@ -185,6 +187,16 @@ impl Session {
             .iter()
             .map(|stream| stream.exchange.count_sendable_bytes())
             .sum()
+    }
+
+    pub fn count_other_responses(&mut self, stream_id: u32, counter: &Arc<AtomicU64>) {
+        for stream in self
+            .streams
+            .iter_mut()
+            .filter(|stream| stream.id != stream_id)
+        {
+            (stream.exchange.byte_counter).get_or_insert_with(|| counter.clone());
+        }
     }
 
     pub fn count_document_bytes(&self) -> usize {
