@@ -85,8 +85,8 @@ impl OriginClient {
         parse: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
         let (started_at, mut unusable_count) = (Instant::now(), 0);
-        let mut index = self.origin_index.load(Ordering::Relaxed);
-        for attempt in 0_u64.. {
+        let first_index = self.origin_index.load(Ordering::Relaxed);
+        for index in first_index.. {
             let access = self.access.lock().clone();
             let url = format!("{}/{path}", access.urls[index % access.urls.len()]);
             let body = access.fetch_body(&url).await;
@@ -117,10 +117,9 @@ impl OriginClient {
             if started_at.elapsed() > timeout {
                 bail!("no origin has answered for {timeout:?}: {url}: {error:#}");
             }
-            if attempt % 100 == 0 {
+            if (index - first_index).is_multiple_of(100) {
                 tracing::warn!("trying the next origin: {url}: {error:#}");
             }
-            index += 1;
             sleep(RETRY_DELAY).await;
             // The operator may have changed the authority, the token or an origin's address.
             match OriginAccess::load(&self.config_path, &self.stream) {
