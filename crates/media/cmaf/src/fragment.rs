@@ -30,7 +30,7 @@ pub struct Fragment {
     pub sample_count: u64,
     /// A decoder can start at the first sample.
     pub independent: bool,
-    /// An `styp` box marks the fragment as the first of a segment.
+    /// An `styp` box marks the fragment as the first of a segment, and not only as a chunk.
     pub starts_segment: bool,
     /// The number in the `mfhd` box, or 0 without one.
     pub sequence_number: u32,
@@ -96,7 +96,7 @@ impl Fragment {
             duration_ticks: end_ticks.abs_diff(start_ticks),
             sample_count: samples.len() as u64,
             independent: samples[0].is_independent,
-            starts_segment: find_box(&bytes, "styp").is_ok(),
+            starts_segment: find_box(&bytes, "styp").is_ok_and(is_segment_type),
             sequence_number: read_sequence_number(&bytes),
             samples,
             bytes,
@@ -148,6 +148,12 @@ impl Sample {
     pub fn end_time(&self) -> i64 {
         self.decode_time + i64::from(self.duration)
     }
+}
+
+/// CMAF has the brands `cmfs` for a segment, and `cmff` and `cmfl` for the fragments and chunks in one.
+fn is_segment_type(styp: &[u8]) -> bool {
+    let has_brand = |brand: &[u8]| styp.chunks(4).any(|word| word == brand);
+    has_brand(b"cmfs") || !(has_brand(b"cmff") || has_brand(b"cmfl"))
 }
 
 pub(crate) fn read_sequence_number(bytes: &[u8]) -> u32 {

@@ -43,6 +43,12 @@ impl FragmentReader {
         }
     }
 
+    /// Makes the next fragment follow a sample of another request, which lasts from `start_ticks` to
+    /// `end_ticks`.
+    pub fn set_previous_sample(&mut self, start_ticks: i64, end_ticks: i64) {
+        self.newest_ticks = Some((start_ticks, end_ticks));
+    }
+
     /// Returns all samples of the [`Item::Fragment`](crate::Item::Fragment) `bytes`, in fragments that
     /// [`Fragment::parse`] accepts. Sample data never changes. `bytes` is rewritten only if it:
     ///

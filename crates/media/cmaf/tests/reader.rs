@@ -422,3 +422,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn type_box_of_a_chunk_starts_no_segment() {
+    let (init, fragment) = (
+        parse_init(AUDIO),
+        build_fragment(&[TrackFragment::new(Some(0), &[1024])]),
+    );
+    let starts_segment = |brands: &[u8]| {
+        let styp = build_box(b"styp", &[&brands[..4], &[0; 4], brands]);
+        let bytes = [&styp[..], &fragment].concat().into();
+        Fragment::parse(bytes, &init).unwrap().starts_segment
+    };
+    let brands: [&[u8]; 5] = [b"msdh", b"cmfs", b"cmflcmffcmfs", b"cmfl", b"cmffcmfl"];
+    assert_eq!(brands.map(starts_segment), [true, true, true, false, false]);
+}

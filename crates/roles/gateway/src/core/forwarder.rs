@@ -105,7 +105,9 @@ impl Forwarder {
                 track: append.track.clone(),
             };
             let mut request = create_request(stream, &id, sources.sources.get(&id), context);
-            request.run = runs.named.find_run_name(&id).map(String::from);
+            if let Some((run, generation)) = runs.named.find_generation(&id) {
+                (request.run, request.generation) = (Some(run.into()), generation);
+            }
             request.tracks.push(append);
             request.complete_at_us = compute_watermark(sources, &request);
             self.start_call(request, kind, bodies)

@@ -1,85 +1,95 @@
-//! Splits a named run into sources wherever its timestamps go back.
+//! Decides what follows a step of the timestamps in a track of a named run.
 //!
-//! A source's decode times only rise. Earlier times are normally late or repeated media, but not if
-//! the request shows that the encoder produced them after everything else.
+//! The track waits for the others. If one of them continues, the track is shifted so that it continues
+//! too. Otherwise the run begins a period, which the other tracks join. A source's decode times only
+//! rise, so a period that steps back is a new source: the run's next generation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{sources::derive_source_id, types::Context};
+use super::{
+    clock::TimeShift,
+    position::{Direction, Order, Placement, Position, Succession},
+    sources::derive_source_id,
+    types::Context,
+};
 
-/// A track follows another into a new source only if their times are within this many target durations.
-const MAX_TRACK_DISTANCE: i64 = 3;
 /// The origins' sources are searched for this many generations after the newest known one.
 const MAX_UNKNOWN_GENERATIONS: u32 = 4096;
+const MAX_EARLIER_SPANS: usize = 16;
+/// Tracks that step together do so within this much media.
+const MAX_STEP_DISTANCE_US: i64 = 1_000_000;
+/// A step waits for the other tracks for this long and a target duration.
+const STEP_TIMEOUT_US: i64 = 1_500_000;
+/// Covers the conversion of a shift between timescales.
+const ROUNDING_US: i64 = 1000;
 
-/// Counts the steps back of one run. Each generation is a source.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Generations {
     newest: u32,
     /// The generation of a track that has had no fragment.
     initial: u32,
-    tracks: BTreeMap<String, TrackGeneration>,
-    /// The running time at which the newest generation began, and its latest decode time.
-    #[serde(skip)]
-    progress_us: Option<(i64, i64)>,
+    period: Period,
+    tracks: BTreeMap<String, TrackTimeline>,
     #[serde(skip)]
     is_changed: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Period {
+    index: u32,
+    /// Added to a decode time, it gives a time that has no step since the run's start.
+    offset_us: i64,
+    /// The end of the previous period, in its own decode times.
+    previous_end_us: i64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
-struct TrackGeneration {
-    current: u32,
-    previous: u32,
-    /// A segment with a lower number belongs to the previous generation.
-    first_segment_number: Option<u64>,
-    /// The number of the newest fragment's segment. An older value would make a delayed request look
-    /// like a step back, so after a restart `position` replaces it.
-    #[serde(skip)]
-    max_segment_number: Option<u64>,
-    /// The fragment of `current` with the highest decode time. The stored one can be an earlier fragment.
+struct TrackTimeline {
+    #[serde(flatten)]
+    span: Span,
+    /// For delayed requests, oldest first.
+    earlier_spans: Vec<Span>,
+    period: Period,
     position: Option<Position>,
-    /// A later fragment has had a lower `mfhd` number.
-    has_unordered_sequence_numbers: bool,
+    /// The first of the fragments that wait for a decision.
+    #[serde(skip)]
+    step: Option<Step>,
 }
 
-/// The numbers of one fragment. A fragment with an earlier time and a higher number follows a step back.
+/// The media of a track between two steps.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(default)]
-struct Position {
-    start_us: i64,
-    segment_number: Option<u64>,
-    sequence_number: u32,
-    /// False if it comes from an earlier process, after which any number of requests can be lost.
-    #[serde(skip)]
-    is_live: bool,
+pub(crate) struct Span {
+    #[serde(rename = "current")]
+    pub generation: u32,
+    /// Added to the encoder's decode times.
+    pub shift_us: i64,
+    /// A segment with a lower number belongs to an earlier span.
+    first_segment_number: Option<u64>,
 }
 
-/// What a fragment and its request say about its order.
-pub(crate) struct Order {
-    pub start_us: i64,
-    /// From the request's path.
-    pub segment_number: Option<u64>,
-    /// From the `mfhd` box.
-    pub sequence_number: u32,
-    /// It does not start after the previous fragment of its request.
-    pub is_behind_request: bool,
+#[derive(Clone, Copy)]
+struct Step {
+    /// The segment number, the `mfhd` number and the start of the fragment.
+    key: (Option<u64>, u32, i64),
+    direction: Direction,
+    /// The running time at which it began to wait.
+    since_us: i64,
+    /// The least [`Order::delay_us`] of the waiting requests.
+    delay_us: i64,
 }
 
-/// Where a fragment lies in its track's current generation.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Placement {
-    /// It starts after the newest sample.
-    Newest,
-    Repetition,
-    /// It is no repetition, and does not start after the newest sample.
-    Behind {
-        /// From the `mfhd` box of the newest fragment, which a restart reads from the spool.
-        newest_sequence_number: u32,
-    },
+enum Resolution {
+    /// The time before the fragment is a hole, which other tracks have passed.
+    Continue,
+    Shift,
+    BeginPeriod,
+    JoinPeriod,
 }
 
 impl Generations {
@@ -87,10 +97,18 @@ impl Generations {
         self.newest
     }
 
-    pub fn get_current(&self, track: &str) -> u32 {
-        self.tracks
-            .get(track)
-            .map_or(self.initial, |track| track.current)
+    pub fn get_span(&self, track: &str) -> Span {
+        let initial = Span {
+            generation: self.initial,
+            ..Span::default()
+        };
+        self.tracks.get(track).map_or(initial, |track| track.span)
+    }
+
+    /// Returns the decode time, without the track's shift, near which its next fragment is expected.
+    pub fn find_expected_us(&self, track: &str) -> Option<i64> {
+        let track = self.tracks.get(track)?;
+        Some(track.position?.start_us - track.span.shift_us)
     }
 
     /// Continues with the newest generation among the origins' `sources` of the run `name`, if an
@@ -115,97 +133,236 @@ impl Generations {
         newest.is_some()
     }
 
-    /// Returns the generation of a fragment of `track`.
+    /// Returns the span of a fragment of the track `name`, or `None` while the fragment must wait.
     pub fn assign_fragment(
         &mut self,
-        track: &str,
+        name: &str,
         order: &Order,
         placement: Placement,
         context: &Context,
-    ) -> u32 {
-        let track = self.tracks.entry(track.into()).or_insert(TrackGeneration {
-            current: self.initial,
-            ..TrackGeneration::default()
-        });
-        if order.segment_number.is_some() && order.segment_number < track.first_segment_number {
-            return track.previous;
-        }
-        let stored = track.position.filter(|stored| {
-            !stored.is_live
-                && order.start_us < stored.start_us
-                && placement != Placement::Repetition
-        });
-        let max_segment_number =
-            (track.max_segment_number).max(stored.and_then(|stored| stored.segment_number));
-        let has_new_number = (order.segment_number.zip(max_segment_number))
-            .is_some_and(|(number, max_number)| number > max_number);
-        let follows_stored = stored.is_some_and(|stored| {
-            has_new_number
-                || (!track.has_unordered_sequence_numbers
-                    && order.sequence_number > stored.sequence_number)
-        });
-        let steps_back = match placement {
-            _ if follows_stored => true,
-            Placement::Behind {
-                newest_sequence_number,
-            } => {
-                let is_next = newest_sequence_number > 0
-                    && order.sequence_number == newest_sequence_number.wrapping_add(1);
-                has_new_number || is_next || order.is_behind_request
-            }
-            _ => false,
+    ) -> Option<Span> {
+        let Some(position) = self.tracks.get(name).and_then(|track| track.position) else {
+            return Some(self.add_track(name, order, context));
         };
-        if steps_back && track.current == self.newest {
-            self.newest += 1;
-            self.progress_us = Some((context.running_us, order.start_us));
-        }
-        // A track that has not stepped back by now never will, and must stay with the others.
-        let target_us = context.get_target_duration_us();
-        let is_left_behind = self.progress_us.is_some_and(|(began_at_us, time_us)| {
-            context.running_us - began_at_us > target_us
-                && (order.start_us - time_us).abs() <= MAX_TRACK_DISTANCE * target_us
-        });
-        let changes_generation = track.current < self.newest && (steps_back || is_left_behind);
-        if changes_generation {
-            (track.previous, track.current) = (track.current, self.newest);
-            track.first_segment_number = order.segment_number.filter(|_| has_new_number);
-            (track.max_segment_number, track.position) = (None, None);
-        }
-        self.is_changed |= changes_generation;
-        self.is_changed |= track.advance_position(order);
-        if placement == Placement::Newest || changes_generation {
-            track.max_segment_number = track.max_segment_number.max(order.segment_number);
-        }
-        if let Some((_, time_us)) = self
-            .progress_us
-            .as_mut()
-            .filter(|_| track.current == self.newest)
+        let (period, track) = (self.period, self.tracks.get_mut(name)?);
+        let succession = position.find_succession(order, placement);
+        let key = (order.segment_number, order.sequence_number, order.start_us);
+        let waiting = track.step.take_if(|step| step.key == key);
+        if succession != Succession::NextFragment
+            && let Some(span) = track.find_earlier_span(order.segment_number)
         {
-            *time_us = order.start_us;
+            return Some(span);
         }
-        track.current
+        // A track that passes the end of its period without a step must stay with the others.
+        let is_left_behind = track.period != period
+            && placement == Placement::Newest
+            && order.is_independent
+            && order.start_us
+                > position
+                    .start_us
+                    .max(period.previous_end_us + MAX_STEP_DISTANCE_US);
+        let follows_jump = (track.step).is_some_and(|step| {
+            step.direction == Direction::Forward && step.key < key && step.key.2 < key.2
+        });
+        let Some((direction, succession)) = (position.find_step(order, placement, context))
+            .or(follows_jump.then_some((Direction::Forward, Succession::Later)))
+            .or(is_left_behind.then_some((Direction::Forward, Succession::NextFragment)))
+        else {
+            self.is_changed |= track.record_fragment(order, context);
+            return Some(track.span);
+        };
+        let mut step = waiting.unwrap_or(Step {
+            key,
+            direction,
+            since_us: context.running_us,
+            delay_us: order.delay_us,
+        });
+        step.delay_us = step.delay_us.min(order.delay_us);
+        if let Some(earlier) = &mut track.step
+            && succession != Succession::NextFragment
+            && earlier.key < key
+        {
+            if (earlier.delay_us - order.delay_us).abs() <= context.get_max_track_distance_us() {
+                earlier.delay_us = earlier.delay_us.min(order.delay_us);
+            }
+            return None;
+        }
+        track.step = Some(step);
+        let resolution = self.resolve_step(name, (&position, &step), succession, context)?;
+        Some(self.apply_resolution(name, resolution, (&position, &step), order, context))
+    }
+
+    pub fn shift_times(&mut self, shift: TimeShift) {
+        for track in self.tracks.values_mut() {
+            (track.position.iter_mut()).for_each(|position| position.shift_times(shift));
+            track.step = None;
+        }
     }
 
     /// Returns whether the value must be stored again.
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.is_changed)
     }
+
+    /// A track starts in the newest period, unless its first fragment is at the end of the previous one.
+    fn add_track(&mut self, name: &str, order: &Order, context: &Context) -> Span {
+        let distance_us = self.period.previous_end_us - order.start_us;
+        let is_late = (0..context.get_max_track_distance_us()).contains(&distance_us);
+        let mut tracks = self.tracks.values();
+        let (generation, period) = match is_late && self.period.index > 0 {
+            true => (tracks.find(|track| track.period != self.period))
+                .map_or((self.initial, Period::default()), |track| {
+                    (track.span.generation, track.period)
+                }),
+            false => (self.newest, self.period),
+        };
+        let track = self.tracks.entry(name.into()).or_default();
+        (track.span.generation, track.period) = (generation, period);
+        track.position = Some(Position::new(order));
+        track.span
+    }
+
+    fn resolve_step(
+        &self,
+        name: &str,
+        (position, step): (&Position, &Step),
+        succession: Succession,
+        context: &Context,
+    ) -> Option<Resolution> {
+        let (track, max_distance_us) = (&self.tracks[name], context.get_max_track_distance_us());
+        let (waited_us, is_forward) = (
+            context.running_us - step.since_us,
+            step.direction == Direction::Forward,
+        );
+        let is_overdue = waited_us >= context.get_target_duration_us() + STEP_TIMEOUT_US;
+        let is_reordered = waited_us >= context.settings.reorder_timeout_us;
+        let others = self.tracks.iter().filter_map(|(other_name, other)| {
+            let own = other.position.filter(|_| other_name != name)?;
+            (own.arrived_at_us >= position.arrived_at_us - max_distance_us).then_some((other, own))
+        });
+        let mut peers = (others.clone()).filter(|(other, _)| other.period == self.period);
+        let is_behind = track.period != self.period;
+        let has_reached =
+            |(_, own): (_, Position)| own.get_delay_us() - step.delay_us <= max_distance_us;
+        if is_forward
+            && !is_behind
+            && (others.clone().next().is_none() || peers.clone().any(has_reached))
+        {
+            return Some(Resolution::Continue);
+        }
+        let is_ordered = match succession {
+            Succession::NextFragment => true,
+            Succession::NextSegment => is_reordered,
+            Succession::Later | Succession::Unproven => is_overdue,
+        };
+        let is_common = others.clone().all(|(other, own)| {
+            other.period == self.period
+                && other.step.is_some()
+                && (own.end_us - position.end_us).abs() <= max_distance_us
+        });
+        // The period takes the encoder's own times from the track that has kept them.
+        let has_least_shift = (peers.clone())
+            .all(|(other, _)| other.span.shift_us.abs() >= track.span.shift_us.abs());
+        if !is_ordered {
+            None
+        } else if is_behind {
+            Some(Resolution::JoinPeriod)
+        } else if is_common {
+            (has_least_shift || is_overdue).then_some(Resolution::BeginPeriod)
+        } else if peers.any(|(_, own)| own.end_us > position.end_us + MAX_STEP_DISTANCE_US) {
+            // The backlog of the others may still reach a time that lies ahead.
+            (is_overdue || (is_reordered && !is_forward)).then_some(Resolution::Shift)
+        } else {
+            is_overdue.then_some(Resolution::BeginPeriod)
+        }
+    }
+
+    fn apply_resolution(
+        &mut self,
+        name: &str,
+        resolution: Resolution,
+        (position, step): (&Position, &Step),
+        order: &Order,
+        context: &Context,
+    ) -> Span {
+        let track = &self.tracks[name];
+        let (old_us, mut generation) = (track.span.shift_us, track.span.generation);
+        let seamless_us =
+            old_us + position.compute_seamless_shift_us(order.start_us, step.delay_us);
+        // Tracks with one clock must get exactly the same shift, whatever the jitter of their arrivals.
+        let select_shift = |ideal_us: i64, min_us: i64, tolerance_us: i64| {
+            let shifts_us = self.tracks.values().map(|other| other.span.shift_us);
+            (shifts_us.chain([0]))
+                .filter(|&shift_us| {
+                    shift_us >= min_us && (shift_us - ideal_us).abs() <= tolerance_us
+                })
+                .min_by_key(|shift_us| (shift_us - ideal_us).abs())
+                .unwrap_or(ideal_us.max(min_us))
+        };
+        let contiguous_us = old_us + position.end_us - order.start_us - ROUNDING_US;
+        let shift_us = match resolution {
+            Resolution::Continue => old_us,
+            Resolution::Shift => select_shift(seamless_us, contiguous_us, MAX_STEP_DISTANCE_US),
+            Resolution::JoinPeriod => {
+                let min_us = match std::mem::replace(&mut generation, self.newest) == self.newest {
+                    true => contiguous_us,
+                    false => old_us - order.start_us,
+                };
+                let ideal_us = seamless_us - (self.period.offset_us - track.period.offset_us);
+                select_shift(ideal_us, min_us, context.get_max_track_distance_us())
+            }
+            Resolution::BeginPeriod => {
+                let is_back = step.direction == Direction::Back;
+                let shift_us = if is_back { 0 } else { old_us };
+                self.newest += u32::from(is_back);
+                generation = self.newest;
+                self.period = Period {
+                    index: self.period.index + 1,
+                    offset_us: self.period.offset_us + seamless_us - shift_us,
+                    previous_end_us: position.end_us,
+                };
+                shift_us
+            }
+        };
+        let track = self.tracks.get_mut(name).expect("it has had a fragment");
+        if (generation, shift_us) != (track.span.generation, old_us) {
+            track.earlier_spans.push(track.span);
+            if track.earlier_spans.len() > MAX_EARLIER_SPANS {
+                track.earlier_spans.remove(0);
+            }
+            track.span = Span {
+                generation,
+                shift_us,
+                first_segment_number: (order.segment_number)
+                    .filter(|_| order.segment_number >= position.segment_number),
+            };
+            track.position = Some(Position::new(&order.shift_times(shift_us - old_us)));
+        } else {
+            track.record_fragment(order, context);
+        }
+        (track.period, track.step, self.is_changed) = (self.period, None, true);
+        track.span
+    }
 }
 
-impl TrackGeneration {
+impl TrackTimeline {
+    fn find_earlier_span(&self, segment_number: Option<u64>) -> Option<Span> {
+        let is_before =
+            |span: &Span| segment_number.is_some() && segment_number < span.first_segment_number;
+        let mut spans = self.earlier_spans.iter().filter(|_| is_before(&self.span));
+        (spans
+            .clone()
+            .rfind(|span| !is_before(span))
+            .or(spans.next()))
+        .copied()
+    }
+
     /// Returns whether the fragment is the first to show that the `mfhd` numbers have no order.
-    fn advance_position(&mut self, order: &Order) -> bool {
-        if (self.position).is_some_and(|position| order.start_us <= position.start_us) {
-            return false;
-        }
-        let previous = self.position.replace(Position {
-            start_us: order.start_us,
-            segment_number: order.segment_number,
-            sequence_number: order.sequence_number,
-            is_live: true,
-        });
-        previous.is_some_and(|previous| order.sequence_number < previous.sequence_number)
-            && !std::mem::replace(&mut self.has_unordered_sequence_numbers, true)
+    fn record_fragment(&mut self, order: &Order, context: &Context) -> bool {
+        let position = self.position.get_or_insert(Position::new(order));
+        let was_unordered = position.has_unordered_numbers;
+        position.record_fragment(order, context);
+        position.has_unordered_numbers != was_unordered
     }
 }
 

@@ -5,6 +5,7 @@
 //! and keeps the fragments in the `spool` until the origins hold their samples. For each track, the
 //! `upload` has the `cutter` form parts from the recording's end on, which the `forwarder` sends.
 
+mod binding;
 mod clock;
 mod cutter;
 mod description;
@@ -14,6 +15,7 @@ mod generations;
 mod monitor;
 mod named_runs;
 mod old_spool;
+mod position;
 mod request;
 mod runs;
 pub(crate) mod signals;

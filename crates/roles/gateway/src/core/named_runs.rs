@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     clock::TimeShift,
-    generations::{Generations, Order, Placement, format_source},
+    generations::{Generations, format_source},
+    position::{Order, Placement},
     sources::Sources,
     spool::FragmentInfo,
     types::Context,
@@ -62,6 +63,8 @@ struct Section {
     is_ambiguous: bool,
     /// The track has had two samples for one decode time.
     has_conflict: bool,
+    /// The end of the track's recording at the latest lookup.
+    recorded_until_us: Option<i64>,
 }
 
 impl NamedRuns {
@@ -143,6 +146,9 @@ impl NamedRuns {
             {
                 self.insert_section((name, track), "", &init, now_us).ok();
             }
+            if let Some(section) = self.get_run(name, now_us).sections.get_mut(track) {
+                section.recorded_until_us = status.ranges.last().map(|range| range.end);
+            }
         }
     }
 
@@ -160,57 +166,56 @@ impl NamedRuns {
     }
 
     pub fn get_declarations(&self, source: &str) -> Option<&Declarations> {
-        let mut runs = self.runs.iter();
-        let newest = runs.find(|(name, run)| {
-            run.generations.get_newest() > 0
-                && format_source(name, run.generations.get_newest()) == source
-        });
-        Some(
-            &newest
-                .map(|(_, run)| run)
-                .or(self.runs.get(source))?
-                .declarations,
-        )
+        Some(&self.runs[self.find_generation(source)?.0].declarations)
     }
 
-    /// Returns the name of the run of which `source` is a generation.
-    pub fn find_run_name(&self, source: &str) -> Option<&str> {
-        let mut runs = self.runs.iter();
-        let (name, _) = self.runs.get_key_value(source).or_else(|| {
-            runs.find(|(name, run)| {
-                let mut generations = (1..=run.generations.get_newest()).rev();
-                source.starts_with(&format_derived_prefix(name))
-                    && generations.any(|generation| format_source(name, generation) == source)
-            })
-        })?;
-        Some(name)
+    /// Returns the name of the run of which `source` is a generation, and the number of that.
+    pub fn find_generation(&self, source: &str) -> Option<(&str, u32)> {
+        if let Some((name, _)) = self.runs.get_key_value(source) {
+            return Some((name, 0));
+        }
+        let mut runs =
+            (self.runs.iter()).filter(|(name, _)| source.starts_with(&format_derived_prefix(name)));
+        runs.find_map(|(name, run)| {
+            let mut generations = 1..=run.generations.get_newest();
+            let generation = generations.rfind(|&number| format_source(name, number) == source)?;
+            Some((&**name, generation))
+        })
     }
 
-    /// Returns the source of the latest fragment of `track` in the run `name`.
-    pub fn get_source(&self, name: &str, track: &str) -> String {
-        let run = self.runs.get(name);
-        format_source(
-            name,
-            run.map_or(0, |run| run.generations.get_current(track)),
-        )
+    /// Returns the source and the shift of the latest fragment of `track` in the run `name`.
+    pub fn get_source(&self, name: &str, track: &str) -> (String, i64) {
+        let span = self
+            .runs
+            .get(name)
+            .map(|run| run.generations.get_span(track));
+        let span = span.unwrap_or_default();
+        (format_source(name, span.generation), span.shift_us)
     }
 
-    /// Returns the source of the fragment `info` of the run `name`.
+    /// Returns the encoder's decode time near which the next fragment of `track` is expected.
+    pub fn find_expected_us(&self, name: &str, track: &str) -> Option<i64> {
+        let run = self.runs.get(name)?;
+        (run.generations.find_expected_us(track)).or(run.sections.get(track)?.recorded_until_us)
+    }
+
+    /// Returns the source and the shift of the fragment `info` of the run `name`, which has the shift
+    /// of [`Self::get_source`]. Returns `None` while it waits for the other tracks.
     pub fn assign_source(
         &mut self,
         name: &str,
         (info, order): (&FragmentInfo, &Order),
         sources: &Sources,
         context: &Context,
-    ) -> String {
-        let current = self.get_source(name, &info.track);
+    ) -> Option<(String, i64)> {
+        let (current, _) = self.get_source(name, &info.track);
         let track = sources.find_track(&current, &info.track);
         let placement = track.map_or(Placement::Newest, |track| track.place_fragment(info));
         let generations = &mut self.get_run(name, context.now_us).generations;
-        let generation = generations.assign_fragment(&info.track, order, placement, context);
+        let span = generations.assign_fragment(&info.track, order, placement, context)?;
         self.is_changed |= generations.take_change();
         self.has_progress = true;
-        format_source(name, generation)
+        Some((format_source(name, span.generation), span.shift_us))
     }
 
     /// Returns the track and the section of the segment at `file`, or `Wait` if the run has none.
@@ -238,7 +243,7 @@ impl NamedRuns {
     /// Remembers that two encoders have sent `track` of `source`, if that belongs to a named run.
     pub fn record_conflict(&mut self, source: &str, track: &str) {
         for (name, run) in &mut self.runs {
-            if format_source(name, run.generations.get_current(track)) == source
+            if format_source(name, run.generations.get_span(track).generation) == source
                 && let Some(section) = run.sections.get_mut(track)
             {
                 self.is_changed |= !std::mem::replace(&mut section.has_conflict, true);
@@ -278,6 +283,7 @@ impl NamedRuns {
             self.is_changed |= run.started_at_us >= shift.from_us;
             shift.apply_to(&mut run.started_at_us);
             shift.apply_to(&mut run.used_at_us);
+            run.generations.shift_times(shift);
         }
     }
 

@@ -3,11 +3,10 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection, Item, Splitter};
-use livetier_sequencer::sources::Fingerprint;
+use livetier_cmaf::{CmafError, InitSection, Item, Splitter};
 
 use super::{
-    generations::Order,
+    binding::Binding,
     runs::{Runs, Version},
     signals::find_invalid_event,
     sources::Sources,
@@ -60,22 +59,6 @@ pub(crate) struct Request {
     awaited_version: Option<Version>,
     /// The first failure that did not end the request.
     failure: Option<Failure>,
-}
-
-/// The run, track and section of a request's fragments.
-struct Binding {
-    source: String,
-    track: String,
-    init: Arc<InitSection>,
-    started_at_us: i64,
-    /// Added to the decode times of a track that has restarted alone.
-    shift_us: i64,
-    reader: FragmentReader,
-    /// The start of the latest fragment's last sample, and its end.
-    latest_us: Option<(i64, i64)>,
-    latest_sample: Option<Fingerprint>,
-    /// The latest fragment was accepted, so the next one follows it without a loss.
-    is_continuous: bool,
 }
 
 /// The parts of a stream that a request changes.
@@ -184,9 +167,7 @@ impl Request {
             }
         }
         let binding = self.binding.as_ref().filter(|_| self.has_fragment);
-        Some(binding.map_or(Ok(()), |binding| {
-            binding.check_publication(self.run.is_some(), target.sources)
-        }))
+        Some(binding.map_or(Ok(()), |binding| binding.check_publication(target.sources)))
     }
 
     /// Makes the reply `failure` if the request has brought the fragment `id`.
@@ -207,14 +188,18 @@ impl Request {
 
     /// Returns the name of the request's run and a source of it, if the origins must be asked about that.
     pub fn find_lookup(&self, runs: &Runs) -> Option<(&str, String)> {
-        let (run, lacks_section) = (self.run.as_deref()?, !self.items.is_empty());
+        let (run, lacks_section) = (
+            self.run.as_deref()?,
+            !self.items.is_empty() && self.binding.is_none(),
+        );
         Some((run, runs.named.find_lookup_source(run, lacks_section)?))
     }
 
-    /// Returns the arrival of the first item that waits for the first lookup of its run.
+    /// Returns the arrival of the first item that waits for the first lookup of its run, or at a step.
     pub fn find_held_arrival_us(&self, runs: &Runs) -> Option<i64> {
-        runs.named.find_lookup_source(self.run.as_deref()?, false)?;
-        Some(self.items.front()?.1)
+        let is_held = (runs.named.find_lookup_source(self.run.as_deref()?, false)).is_some()
+            || self.binding.is_some();
+        Some(self.items.front().filter(|_| is_held)?.1)
     }
 
     /// Whether the request may still bring the samples of `hole_us`, which `next` follows.
@@ -278,7 +263,8 @@ impl Request {
                 .insert_section((run, &track), &self.file, &init, context.now_us)
                 .err();
             let started_at_us = named.record_use(run, context.now_us);
-            self.bind(run.clone(), track, init, (started_at_us, 0), target);
+            self.has_section = true;
+            self.bind(run.clone(), track, init, (started_at_us, 0));
         } else {
             (target.runs.fixed).handle_section(
                 self.id,
@@ -306,7 +292,7 @@ impl Request {
                     init,
                     began_at_us,
                     shift_us,
-                } => self.bind(run, track, init, (began_at_us, shift_us), target),
+                } => self.bind(run, track, init, (began_at_us, shift_us)),
                 Assignment::Wait => return None,
                 Assignment::Unreadable(error) => {
                     return Some(self.handle_read_error(error, target));
@@ -318,25 +304,37 @@ impl Request {
         }
         self.section_conflict = None;
         let binding = self.binding.as_mut()?;
-        let fragments = match binding.read_fragments(bytes, target.sources) {
-            Ok(fragments) => fragments,
-            Err(error) => return Some(self.handle_read_error(error, target)),
-        };
-        let jumps_back = (fragments.first().zip(binding.latest_us)).is_some_and(
-            |(first, (last_sample_us, _))| first.start_us + binding.shift_us <= last_sample_us,
-        );
-        if jumps_back && self.run.is_none() {
-            self.binding = None;
-            return self.handle_fragment(bytes, arrival_us, target);
+        if binding.unassigned.is_empty() {
+            if let Err(error) = binding.read_fragments(bytes, target.runs, target.sources) {
+                return Some(self.handle_read_error(error, target));
+            }
+            if self.run.is_none() && binding.steps_back() {
+                self.binding = None;
+                return self.handle_fragment(bytes, arrival_us, target);
+            }
         }
-        Some(fragments.into_iter().try_for_each(|fragment| {
+        while let Some(binding) = &mut self.binding
+            && let Some(fragment) = binding.unassigned.front()
+        {
             if self.run.is_none() {
                 let (fixed, context) = (&mut target.runs.fixed, target.context.to_fixed_url());
-                fixed.record_fragment(self.id, &fragment, arrival_us.0, &context);
+                fixed.record_fragment(self.id, fragment, arrival_us.0, &context);
             }
-            (self.accept_fragment(fragment, arrival_us.0, target))
-                .or_else(|failure| self.handle_refusal(failure, target))
-        }))
+            let latest = match self.items.back() {
+                Some((Item::Fragment(bytes), at_us, _)) if self.items.len() > 1 => {
+                    Some((bytes, *at_us))
+                }
+                _ => None,
+            };
+            let result = (binding.assign_next_fragment(arrival_us.0, latest, target)?)
+                .map_err(Failure::from)
+                .and_then(|(info, media)| self.accept_fragment(info, media, target))
+                .or_else(|failure| self.handle_refusal(failure, target));
+            if result.is_err() {
+                return Some(result);
+            }
+        }
+        Some(Ok(()))
     }
 
     fn assign_fragment(
@@ -374,21 +372,19 @@ impl Request {
         track: String,
         init: InitSection,
         (started_at_us, shift_us): (i64, i64),
-        target: &Target,
     ) {
-        let source = match &self.run {
-            Some(run) => target.runs.named.get_source(run, &track),
-            None => source,
-        };
-        let known = target.sources.find_track(&source, &track);
-        let sample_duration = known.and_then(|track| track.sample_duration);
+        let (name, segment_number) = paths::split_segment_number(&self.file);
+        let segment_number = segment_number.filter(|_| !self.has_section || name == track);
         self.binding = Some(Binding {
+            run: self.run.clone(),
             source,
             track,
+            segment_number,
             init: Arc::new(init),
             started_at_us,
             shift_us,
-            reader: (sample_duration.map(FragmentReader::with_sample_duration)).unwrap_or_default(),
+            reader: None,
+            unassigned: VecDeque::new(),
             latest_us: None,
             latest_sample: None,
             is_continuous: false,
@@ -397,50 +393,20 @@ impl Request {
 
     fn accept_fragment(
         &mut self,
-        fragment: Fragment,
-        arrived_at_us: i64,
+        mut info: FragmentInfo,
+        media: Media,
         target: &mut Target,
     ) -> Result<(), Failure> {
         let (binding, context) = (self.binding.as_mut(), target.context);
         let binding = binding.expect("a fragment is read with its binding");
-        let media = Media {
-            init: binding.init.clone(),
-            fragment: Arc::new(fragment.shift_time(&binding.init, binding.shift_us)?),
-        };
         (target.reports).extend(find_invalid_event(&media.fragment, &media.init));
-        let was_continuous = std::mem::take(&mut binding.is_continuous);
-        let mut info = FragmentInfo {
-            track: binding.track.clone(),
-            started_at_us: binding.started_at_us,
-            arrived_at_us,
-            previous_end_us: (binding.latest_us.map(|(_, end_us)| end_us))
-                .filter(|_| was_continuous),
-            ..FragmentInfo::describe_media(&media)
-        };
-        let mut may_follow_other_encoder = false;
-        if let Some(run) = &self.run {
-            let is_adjacent =
-                (binding.latest_us).is_some_and(|(_, end_us)| end_us == info.start_us);
-            let previous_sample = binding.latest_sample.replace(info.get_last_sample());
-            info.previous_sample = previous_sample.filter(|_| is_adjacent);
-            let (name, segment_number) = paths::split_segment_number(&self.file);
-            let order = Order {
-                start_us: info.start_us,
-                segment_number: segment_number.filter(|_| !self.has_section || name == info.track),
-                sequence_number: info.sequence_number,
-                is_behind_request: (binding.latest_us)
-                    .is_some_and(|(last_us, _)| info.start_us <= last_us),
-            };
-            let named = &mut target.runs.named;
-            binding.source = named.assign_source(run, (&info, &order), target.sources, &context);
-            // Only the name says whose frames such a fragment needs.
-            may_follow_other_encoder = binding.latest_us.is_none()
-                && media.init.is_video()
-                && !media.fragment.independent
-                && named.has_conflict(run, &info.track);
-        }
-        info.source.clone_from(&binding.source);
-        binding.latest_us = Some((info.last_sample_us, info.end_us));
+        // Only the name says whose frames such a fragment needs.
+        let may_follow_other_encoder = binding.latest_us.is_none()
+            && media.init.is_video()
+            && !media.fragment.independent
+            && (self.run.as_ref())
+                .is_some_and(|run| target.runs.named.has_conflict(run, &info.track));
+        binding.record_fragment(&mut info);
         let id = target
             .sources
             .accept_fragment(info, media, may_follow_other_encoder, &context)?;
@@ -452,7 +418,7 @@ impl Request {
         .is_some()
         {}
         self.fragments.push_back(id);
-        binding.check_publication(self.run.is_some(), target.sources)
+        binding.check_publication(target.sources)
     }
 
     /// An unreadable fragment costs only itself, unless it shows that none will be readable.
@@ -519,42 +485,5 @@ impl Request {
         if let Some(last) = (self.fragments.back()).and_then(|&id| spool.find_fragment_mut(id)) {
             last.flush_at_us = context.running_us;
         }
-    }
-}
-
-impl Binding {
-    /// Returns why the latest fragment is only recorded.
-    fn check_publication(&self, has_run_name: bool, sources: &Sources) -> Result<(), Failure> {
-        sources.check_track(&self.source, &self.track)?;
-        if let Some((last_us, _)) = self.latest_us {
-            sources.check_gap(&self.source, &self.track, last_us)?;
-        }
-        (self.latest_us.filter(|_| has_run_name)).map_or(Ok(()), |(_, end_us)| {
-            sources.check_progress(&self.source, &self.track, end_us)
-        })
-    }
-
-    fn read_fragments(
-        &mut self,
-        bytes: &Bytes,
-        sources: &Sources,
-    ) -> Result<Vec<Fragment>, CmafError> {
-        let was_continuous = std::mem::take(&mut self.is_continuous);
-        let track = sources.find_track(&self.source, &self.track);
-        let expected_us = track.and_then(|track| track.get_received_end_us());
-        let fragments = self
-            .reader
-            .read_fragments(bytes.clone(), &self.init)?
-            .into_iter();
-        let fragments = fragments
-            .map(|fragment| {
-                fragment.extend_wrapped_time(
-                    &self.init,
-                    expected_us.map_or(0, |end_us| end_us - self.shift_us),
-                )
-            })
-            .collect::<Result<_, _>>()?;
-        self.is_continuous = was_continuous;
-        Ok(fragments)
     }
 }

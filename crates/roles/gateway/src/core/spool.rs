@@ -85,6 +85,8 @@ pub(crate) struct FragmentInfo {
     /// Covers the data of all samples.
     pub hash: u64,
     pub sequence_number: u32,
+    /// From the request's path.
+    pub segment_number: Option<u64>,
     /// The end of the fragment that the encoder produced just before this one, if that is known.
     pub previous_end_us: Option<i64>,
     /// The hash of the last sample's [`Fingerprint`].

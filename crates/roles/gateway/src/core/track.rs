@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use livetier_cmaf::MAX_OVERLAP_US;
+
 use super::{
     clock::TimeShift,
-    generations::Placement,
+    position::Placement,
     spool::{FragmentId, FragmentInfo, Media, Spool},
 };
 
@@ -47,6 +49,7 @@ pub(crate) struct KnownFragment {
     end_us: i64,
     hash: u64,
     sequence_number: u32,
+    segment_number: Option<u64>,
 }
 
 /// How a fragment relates to those that its track has had.
@@ -114,6 +117,27 @@ impl Track {
             .then_some(previous.end_us)
     }
 
+    /// Returns the start of the last sample and the end of the fragment that `info` follows by its
+    /// numbers, if `info` steps back from it by less than [`MAX_OVERLAP_US`]. A repeated request gets
+    /// the same result.
+    pub fn find_overlapped_fragment(&self, info: &FragmentInfo) -> Option<(i64, i64)> {
+        let is_predecessor = |known: &&KnownFragment| {
+            let numbers = known.segment_number.zip(info.segment_number);
+            match info.sequence_number.wrapping_sub(known.sequence_number) {
+                0 => numbers.is_some_and(|(earlier, own)| own.checked_sub(earlier) == Some(1)),
+                1 => numbers.is_none_or(|(earlier, own)| earlier < own),
+                _ => false,
+            }
+        };
+        let earlier = self.history.range(..info.start_us + MAX_OVERLAP_US).rev();
+        let previous = (earlier.map(|(_, known)| known))
+            .take_while(|known| known.last_sample_us >= info.start_us)
+            .find(is_predecessor)?;
+        let is_overlap = previous.end_us - info.start_us < MAX_OVERLAP_US
+            && !matches!(self.classify_fragment(info), Relation::Repeats(_));
+        is_overlap.then_some((previous.last_sample_us, previous.end_us))
+    }
+
     /// Records the key frames of a new fragment. Returns the longest time without one that it shows.
     pub fn measure_key_frame_interval(&mut self, Media { init, fragment }: &Media) -> i64 {
         if self.get_received_end_us() != Some(fragment.start_us) {
@@ -145,6 +169,7 @@ impl Track {
             end_us: info.end_us,
             hash: info.hash,
             sequence_number: info.sequence_number,
+            segment_number: info.segment_number,
         };
         self.history.insert(info.start_us, known);
     }

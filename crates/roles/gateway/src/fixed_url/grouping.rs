@@ -150,9 +150,15 @@ impl State {
     /// Returns `None` if epoch timestamps overlap those that the run has for `track`.
     fn compute_shift_us(&self, run: Id, track: &str, request: &Request) -> Option<i64> {
         let (own, position) = (self.find_run_track(run, track), request.get_position());
-        let offset_us =
-            (self.measure_run_delay_us(run, track, request.get_earliest_arrival())).unwrap_or(0);
         let previous_shift_us = own.map_or(0, |own| own.shift_us);
+        let measure_delay_us = |arrival| self.measure_run_delay_us(run, track, arrival);
+        // An encoder that keeps counting its fragments also keeps its delay against the other tracks.
+        let usual_delay_us = own
+            .filter(|own| position.sequence_number > own.timeline.last.sequence_number)
+            .and_then(|own| measure_delay_us(own.clock.as_ref()?.reference))
+            .map_or(0, |delay_us| delay_us - previous_shift_us);
+        let offset_us =
+            measure_delay_us(request.get_earliest_arrival()).unwrap_or(0) - usual_delay_us;
         let min_shift_us =
             own.map_or(0, |own| own.timeline.last.end_us + own.shift_us) - position.start_us;
         let has_epoch_times = position.has_epoch_time()

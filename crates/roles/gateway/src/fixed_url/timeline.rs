@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::Xxh3;
 const ROUNDING_US: i64 = 2_000;
 /// Decode times after the year 2000 count from the Unix epoch.
 pub(super) const MIN_EPOCH_TIME_US: i64 = 946_684_800_000_000;
+/// A larger overlap suggests another encoder.
+const MAX_JITTER_US: i64 = 50_000;
 const MIN_SEGMENT_US: i64 = 500_000;
 const MAX_RANGES: usize = 16;
 const MAX_STORED_REQUESTS: usize = 8;
@@ -98,10 +100,11 @@ impl Position {
         self.end_us >= MIN_EPOCH_TIME_US
     }
 
-    /// Whether the fragment has the number after `previous`, and starts within its last sample.
+    /// Whether the fragment has the number after `previous`, and starts within its last sample or just
+    /// before that.
     fn overlaps_predecessor(&self, previous: &Self) -> bool {
         self.sequence_number == previous.sequence_number + 1
-            && (0..previous.last_duration_us - ROUNDING_US)
+            && (0..previous.last_duration_us + MAX_JITTER_US)
                 .contains(&(previous.end_us - self.start_us))
     }
 

@@ -58,7 +58,7 @@ impl Sequencer {
                 source.appended_at_ms = self.clock_ms;
             }
             if source.run.is_none() && self.rule_version >= crate::RuleVersion::V4 {
-                source.run.clone_from(&request.run);
+                (source.run, source.generation) = (request.run.clone(), request.generation);
             }
             source.continues_stream |= request.continues_stream;
             if !source.gateways.contains(&request.gateway) {

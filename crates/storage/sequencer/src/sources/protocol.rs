@@ -25,6 +25,9 @@ pub struct AppendRequest {
     /// The name of the run to which `source` belongs, if it has one and the sender remembers it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub run: Option<String>,
+    /// How often the timestamps of `run` had gone back before `source`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub generation: u32,
     /// The sender's node name.
     pub gateway: String,
     /// The sender's cluster clock.

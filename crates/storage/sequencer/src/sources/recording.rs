@@ -31,6 +31,9 @@ pub struct Source {
     /// See [`super::AppendRequest::run`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) run: Option<String>,
+    /// See [`super::AppendRequest::generation`].
+    #[serde(skip_serializing_if = "livetier_encoding::is_default")]
+    pub(super) generation: u32,
     pub settings: SourceSettings,
     pub continues_stream: bool,
     /// The gateways that have appended to it.

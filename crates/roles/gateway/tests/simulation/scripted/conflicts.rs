@@ -122,7 +122,7 @@ fn list_start_times(fixture: &Fixture, track: &str) -> Vec<Vec<i64>> {
 #[test]
 fn timestamps_that_go_back_in_a_later_segment_open_a_new_source() {
     let mut fixture = Fixture::start();
-    for (number, run, second) in [(1, 0, 900), (3, 0, 10), (2, 0, 902), (4, 0, 12), (5, 1, 12)] {
+    for (number, run, second) in [(1, 0, 900), (3, 0, 10), (2, 0, 902), (4, 0, 12), (5, 1, 10)] {
         let fragments = build_video(run, 30 * second..30 * second + 10, 10);
         let path = format!("run=a/video/{number}.m4s");
         fixture.send_file(&path, fragments).unwrap();
@@ -130,24 +130,7 @@ fn timestamps_that_go_back_in_a_later_segment_open_a_new_source() {
     }
     let mut start_times = list_start_times(&fixture, "video");
     start_times.sort();
-    assert_eq!(start_times, [vec![10, 12], vec![12], vec![900, 902]]);
-}
-
-#[test]
-fn track_that_keeps_its_timestamps_follows_one_that_steps_back() {
-    let mut fixture = Fixture::start();
-    let audio = fixture.open_request("run=a/audio/1.m4s", build_audio(0..16, 16));
-    for (number, start) in [(1, 60), (2, 0)] {
-        let path = format!("run=a/video/{number}.m4s");
-        fixture
-            .send_file(&path, build_video(0, start..start + 10, 10))
-            .unwrap();
-        fixture.advance_time(3_000_000);
-    }
-    fixture.send_bytes(audio, build_audio(16..32, 16).remove(0));
-    fixture.advance_time(1_000_000);
-    assert_eq!(list_start_times(&fixture, "video"), [[2], [0]]);
-    assert_eq!(list_start_times(&fixture, "audio"), [[0], [0]]);
+    assert_eq!(start_times, [vec![10], vec![10, 12], vec![900, 902]]);
 }
 
 #[test]
@@ -285,14 +268,14 @@ fn late_request_after_a_restart_is_no_step_back() {
 fn run_that_stays_behind_its_recording_is_refused_with_the_cause() {
     for is_restarted in [false, true] {
         let mut fixture = Fixture::start();
-        let seconds = [900, 10, 12, 14, 16, 902, 18];
+        let seconds = [60, 10, 12, 14, 16, 62, 18];
         let replies = seconds.map(|second| {
             // Both numbers follow from the time, so the requests equal late ones.
             let path = format!("run=a/video/{}.m4s", second / 2);
             let fragments = build_video(0, 30 * second..30 * second + 60, 10);
             let reply = fixture.send_file(&path, fragments);
             fixture.advance_time(2_000_000);
-            if is_restarted && second == 900 {
+            if is_restarted && second == 60 {
                 fixture.restart_gateway();
             }
             reply.err()

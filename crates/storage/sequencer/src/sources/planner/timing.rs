@@ -184,9 +184,18 @@ impl Source {
         parts.map(|part| part.arrived_at_us).max()
     }
 
+    /// Orders two sources of one named run, which no arrival time needs to show.
+    fn compare_generations(&self, other: &Self) -> Option<Ordering> {
+        Some(self.generation.cmp(&other.generation))
+            .filter(|order| order.is_ne() && self.run.is_some() && self.run == other.run)
+    }
+
     /// Orders two runs of one gateway by the majority of their first requests, their first parts and their last parts,
     /// because any one of those can be late. The last parts break a tie.
     pub(super) fn compare_order(&self, other: &Self) -> Ordering {
+        if let Some(order) = self.compare_generations(other) {
+            return order;
+        }
         if self.gateways.is_disjoint(&other.gateways) {
             return self.started_at_us.cmp(&other.started_at_us);
         }
@@ -286,6 +295,9 @@ impl Source {
     /// Whether this run may have begun after `previous` had produced its last sample, as at a restart.
     /// Any request of either run can be late, so only steady arrivals prove an overlap.
     pub(super) fn is_restart_of(&self, previous: &Source) -> bool {
+        if let Some(order) = self.compare_generations(previous) {
+            return order.is_gt();
+        }
         let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
         let captured_at_us = recordings
             .map(|track| track.estimate_capture(0, MAX_SEARCHED_PARTS))

@@ -1,6 +1,7 @@
 //! A scripted encoder with irregular timestamps, and what the real planner publishes of it.
 
 mod confirmation;
+mod steps;
 
 use std::collections::HashSet;
 
@@ -26,6 +27,7 @@ struct Chunk {
     segment: i64,
     sent_at_us: i64,
     header: FragmentHeader,
+    has_32_bit_time: bool,
     samples: Vec<SampleId>,
 }
 
@@ -33,10 +35,22 @@ struct Chunk {
 #[derive(Debug)]
 struct StoredSample {
     id: SampleId,
+    presentation_us: i64,
     is_published: bool,
 }
 
 impl Chunk {
+    fn encode(&self) -> Bytes {
+        let mut bytes = build_fragment(&self.header, &self.samples).to_vec();
+        if self.has_32_bit_time {
+            // The box keeps its size, with 4 unused bytes at its end.
+            let offset = 4 + bytes.windows(4).position(|kind| kind == b"tfdt").unwrap();
+            bytes[offset] = 0;
+            bytes.copy_within(offset + 8..offset + 12, offset + 4);
+        }
+        bytes.into()
+    }
+
     fn get_timescale(&self) -> i64 {
         [VIDEO_TIMESCALE, AUDIO_TIMESCALE][self.track]
     }
@@ -77,6 +91,7 @@ fn plan_chunks(segment_count: i64, frame_counts: [usize; 2]) -> Vec<Chunk> {
                 sample_ticks,
                 has_styp: index == 0,
             },
+            has_32_bit_time: false,
             samples: samples.into(),
         }));
     }
@@ -115,7 +130,7 @@ fn send_chunks_with(
                 format!("{prefix}{}/{}.m4s", TRACKS[chunk.track], chunk.segment),
             );
             let id = *(requests.entry(key)).or_insert_with(|| fixture.open_request(&path, []));
-            fixture.send_bytes(id, build_fragment(&chunk.header, &chunk.samples));
+            fixture.send_bytes(id, chunk.encode());
             if !rest.iter().any(|next| (next.track, next.segment) == key) {
                 fixture.stream.finish_request(id, Ok(()), fixture.time);
             }
@@ -168,6 +183,8 @@ fn list_stored_samples(fixture: &Fixture) -> Vec<StoredSample> {
                 .flat_map(|fragment| fragment.samples)
                 .map(|sample| StoredSample {
                     id: SampleId::decode(&sample.data).unwrap(),
+                    presentation_us: init
+                        .convert_to_us(sample.decode_time + i64::from(sample.composition_offset)),
                     is_published: published.contains(&Checksum::compute(&part.bytes)),
                 }),
         );

@@ -1,0 +1,208 @@
+//! Timestamps that step in one track, or in all.
+
+use super::*;
+
+const NAMED: &str = "run=a/";
+const BOTH: &[usize] = &[VIDEO, AUDIO];
+
+/// Returns 24 s that start at 1,000 s. Each step moves `tracks` from a segment on by milliseconds.
+fn plan_steps(steps: &[(&[usize], i64, i64)]) -> Vec<Chunk> {
+    let mut chunks = plan_chunks(12, [10, 16]);
+    for chunk in &mut chunks {
+        chunk.shift_time(1000 * SECOND_US);
+        for &(tracks, segment, offset_ms) in steps {
+            if tracks.contains(&chunk.track) && chunk.segment >= segment {
+                chunk.shift_time(offset_ms * 1000);
+            }
+        }
+    }
+    chunks
+}
+
+/// Returns by how much the time of each track's last sample exceeds its capture time, in milliseconds.
+fn measure_offsets_ms(stored: &[StoredSample]) -> [i64; 2] {
+    [VIDEO, AUDIO].map(|track| {
+        let samples = stored.iter().filter(|sample| sample.id.track == track);
+        let last = samples.max_by_key(|sample| sample.id.index).unwrap();
+        (last.presentation_us - last.id.capture_time_us + 500).div_euclid(1000)
+    })
+}
+
+#[test]
+fn track_that_steps_alone_keeps_its_timeline() {
+    for track in [VIDEO, AUDIO] {
+        for offset_ms in [-900_000, -30_000, -3000, 8000, 600_000] {
+            let chunks = plan_steps(&[(&[track], 5, offset_ms), (&[track], 9, -50_000)]);
+            let stored = send_chunks(NAMED, &chunks);
+            assert_published(&chunks, &stored);
+            assert_eq!(measure_offsets_ms(&stored), [1_000_000; 2], "{offset_ms}");
+        }
+    }
+}
+
+#[test]
+fn small_steps_back_continue_the_track_with_its_presentation_times() {
+    for (prefix, track, offset_ms) in [
+        (NAMED, AUDIO, -22),
+        (NAMED, AUDIO, -500),
+        (NAMED, VIDEO, -40),
+        ("", AUDIO, -22),
+    ] {
+        let chunks = plan_steps(&[(&[track], 5, offset_ms), (&[track], 9, offset_ms)]);
+        let stored = send_chunks(prefix, &chunks);
+        assert_published(&chunks, &stored);
+        assert_eq!(
+            measure_offsets_ms(&stored)[track],
+            1_000_000 + 2 * offset_ms
+        );
+    }
+}
+
+#[test]
+fn tracks_that_step_together_keep_the_times_of_the_encoder() {
+    for offset_ms in [-900_000, -3000, 600_000] {
+        let chunks = plan_steps(&[(BOTH, 5, offset_ms)]);
+        let stored = send_chunks(NAMED, &chunks);
+        assert_published(&chunks, &stored);
+        assert_eq!(measure_offsets_ms(&stored), [1_000_000 + offset_ms; 2]);
+    }
+}
+
+#[test]
+fn tracks_stay_in_sync_across_steps_of_different_sizes_and_times() {
+    for steps in [
+        [(&[VIDEO][..], 5, -100_000), (&[AUDIO], 5, -500_000)],
+        [(&[AUDIO], 4, -100_000), (&[VIDEO], 6, -100_000)],
+        [(&[AUDIO], 4, -100_000), (BOTH, 8, -500_000)],
+        [(&[AUDIO], 5, -100_000), (&[VIDEO], 5, 100_000)],
+    ] {
+        let chunks = plan_steps(&steps);
+        let stored = send_chunks(NAMED, &chunks);
+        assert_published(&chunks, &stored);
+        let [video_ms, audio_ms] = measure_offsets_ms(&stored);
+        assert_eq!(video_ms, audio_ms, "{steps:?}");
+    }
+}
+
+#[test]
+fn track_that_returns_from_a_dropout_with_other_timestamps_is_in_sync() {
+    // In the second case, the video has begun a period meanwhile.
+    for track in [AUDIO, VIDEO] {
+        let mut chunks = plan_steps(&[(&[track], 7, -500_000)]);
+        chunks.retain(|chunk| chunk.track == VIDEO || !(3..9).contains(&chunk.segment));
+        let stored = send_chunks(NAMED, &chunks);
+        chunks.retain(|chunk| chunk.segment >= 10);
+        assert_published(&chunks, &stored);
+        let [video_ms, audio_ms] = measure_offsets_ms(&stored);
+        assert!((video_ms - audio_ms).abs() <= 40, "{video_ms} {audio_ms}");
+    }
+}
+
+#[test]
+fn dropout_in_a_backlog_is_no_step() {
+    let mut chunks = plan_steps(&[]);
+    chunks.retain(|chunk| chunk.track == VIDEO || !(3..9).contains(&chunk.segment));
+    let audio = chunks.iter_mut().filter(|chunk| chunk.track == AUDIO);
+    for (chunk, number) in audio.zip(1..) {
+        chunk.header.sequence_number = number;
+    }
+    for chunk in chunks.iter_mut().filter(|chunk| chunk.segment > 2) {
+        chunk.sent_at_us = [5 * SECOND_US, 4 * SECOND_US][chunk.track];
+    }
+    assert_eq!(
+        measure_offsets_ms(&send_chunks(NAMED, &chunks)),
+        [1_000_000; 2]
+    );
+}
+
+#[test]
+fn two_steps_in_a_backlog_lose_nothing_in_any_order_of_its_requests() {
+    for rotation in 0..5 {
+        let mut chunks = plan_steps(&[(BOTH, 5, -100_000), (BOTH, 7, -100_000)]);
+        let backlog = chunks
+            .iter_mut()
+            .filter(|chunk| (7 * SECOND_US..16_100_000).contains(&chunk.sent_at_us));
+        for chunk in backlog {
+            chunk.sent_at_us =
+                16_100_000 + (3 * chunk.segment + rotation + chunk.track as i64) % 5 * TICK_US;
+        }
+        assert_published(&chunks, &send_chunks(NAMED, &chunks));
+    }
+}
+
+#[test]
+fn stall_before_a_step_back_skips_nothing() {
+    let mut chunks = plan_steps(&[(BOTH, 5, -500_000)]);
+    let stalled = chunks
+        .iter_mut()
+        .filter(|chunk| (7_100_000..9_500_000).contains(&chunk.sent_at_us));
+    stalled.for_each(|chunk| chunk.sent_at_us = (chunk.sent_at_us + 1_500_000).min(9_500_000));
+    assert_published(&chunks, &send_chunks(NAMED, &chunks));
+}
+
+#[test]
+fn looped_clip_is_published_in_each_pass() {
+    let mut chunks = plan_chunks(12, [10, 16]);
+    for chunk in &mut chunks {
+        let clip_length = [240, 375][chunk.track];
+        for id in &mut chunk.samples {
+            (id.index, id.capture_time_us) = (id.index % clip_length, 0);
+        }
+        chunk.header.start_ticks = chunk.samples[0].index as i64 * chunk.header.sample_ticks;
+    }
+    let mut fixture = start_gateway(NAMED);
+    assert_eq!(
+        send_chunks_with(&mut fixture, NAMED, &chunks, |_, _| {}),
+        []
+    );
+    for entries in fixture.history.timelines.values() {
+        let parts = entries.iter().filter_map(|entry| entry.media.as_ref());
+        let duration_us: u32 = parts.map(|media| media.part.duration_us).sum();
+        assert!(duration_us > 23_900_000, "{duration_us}");
+    }
+}
+
+#[test]
+fn wrapped_time_and_shift_survive_a_restart() {
+    let wrap_us = (1 << 32) * SECOND_US / VIDEO_TIMESCALE / 1000 * 1000;
+    for (has_disk, offset_ms) in [(true, -30_000), (false, 0)] {
+        let mut chunks = plan_steps(&[(&[AUDIO], 3, offset_ms)]);
+        for chunk in &mut chunks {
+            chunk.shift_time(wrap_us - 1004 * SECOND_US);
+            chunk.has_32_bit_time = chunk.track == VIDEO;
+            // No request is open at the restart.
+            chunk.sent_at_us = chunk.segment * SEGMENT_US;
+        }
+        let mut fixture = start_gateway(NAMED);
+        let failures = send_chunks_with(&mut fixture, NAMED, &chunks, |fixture, time_us| {
+            if time_us == 15 * SECOND_US {
+                fixture.disk.files.borrow_mut().retain(|_, _| has_disk);
+                fixture.restart_gateway();
+            }
+        });
+        let stored = list_stored_samples(&fixture);
+        assert_eq!(failures, []);
+        assert_published(&chunks, &stored);
+        assert_eq!(measure_offsets_ms(&stored), [wrap_us / 1000 - 4000; 2]);
+    }
+}
+
+#[test]
+fn step_to_before_the_start_of_the_run_needs_no_rising_number() {
+    let mut chunks = plan_steps(&[(BOTH, 5, -900_000)]);
+    for chunk in &mut chunks {
+        chunk.header.sequence_number = 0;
+        chunk.segment += if chunk.segment < 5 { 500 } else { 50 };
+    }
+    assert_published(&chunks, &send_chunks(NAMED, &chunks));
+}
+
+#[test]
+fn shifted_track_without_a_run_name_keeps_its_own_delay() {
+    let mut chunks = plan_steps(&[(&[AUDIO], 7, 600_000)]);
+    for chunk in chunks.iter_mut().filter(|chunk| chunk.track == AUDIO) {
+        chunk.sent_at_us += 800_000;
+    }
+    let [video_ms, audio_ms] = measure_offsets_ms(&send_chunks("", &chunks));
+    assert!((video_ms - audio_ms).abs() <= 40, "{video_ms} {audio_ms}");
+}
