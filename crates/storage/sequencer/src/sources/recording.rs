@@ -31,6 +31,9 @@ pub struct Source {
     /// See [`super::AppendRequest::run`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) run: Option<String>,
+    /// See [`super::AppendRequest::generation`].
+    #[serde(skip_serializing_if = "livetier_encoding::is_default")]
+    pub(super) generation: u32,
     pub settings: SourceSettings,
     pub continues_stream: bool,
     /// The gateways that have appended to it.
@@ -144,6 +147,11 @@ impl Recording {
     /// Returns the decode time of the newest sample that has expired or was deleted.
     pub(super) fn get_removed_us(&self) -> Option<i64> {
         self.last_removed.map(|part| part.last_sample.time_us)
+    }
+
+    /// Whether media is missing between two stored parts.
+    pub(super) fn has_hole(&self) -> bool {
+        self.range_starts_us.last() > self.parts.front().map(|part| &part.start_us)
     }
 
     pub(super) fn count_section_bytes(&self) -> usize {
