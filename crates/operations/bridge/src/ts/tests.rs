@@ -6,6 +6,7 @@ use super::*;
 use crate::frame::{Frame, FrameType, MediaEvent, Track};
 
 const H264: u8 = 0x1b;
+const HEVC: u8 = 0x24;
 const MPEG2: u8 = 0x02;
 const AAC: u8 = 0x0f;
 const KEY_FRAME: &[u8] = b"\0\0\x01\x09\xf0\0\0\x01\x67A\0\0\x01\x68P\0\0\x01\x65\x88";
@@ -125,6 +126,14 @@ fn other_programs_and_data_are_left_out() {
 
 #[test]
 fn size_and_aspect_ratio_are_part_of_the_track() {
+    let [first, second] = [b"P", b"Q"].map(|picture_set| {
+        [
+            &b"\0\0\x01\x42S\0\0\x01\x44"[..],
+            picture_set,
+            b"\0\0\x01\x26I",
+        ]
+        .concat()
+    });
     let changed_frame = Vec::from_iter(
         KEY_FRAME
             .iter()
@@ -134,6 +143,7 @@ fn size_and_aspect_ratio_are_part_of_the_track() {
         .map(|fields| [&b"\0\0\x01\xb3WHS"[..], fields, b"\0\0\x01\0\0\x08"].concat());
     for (stream_type, payloads) in [
         (H264, [KEY_FRAME, KEY_FRAME, &changed_frame]),
+        (HEVC, [&first, &first, &second]),
         (MPEG2, [&wide, &faster, &narrow]),
     ] {
         let frames = Vec::from_iter(
