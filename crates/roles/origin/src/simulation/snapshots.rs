@@ -127,7 +127,9 @@ fn corrupt_files_of_the_log_are_written_again_before_a_restart() {
         let cluster = &mut schedule.cluster;
         let has_pages =
             |cluster: &Cluster| (0..3).all(|index| !list_page_files(cluster, index).is_empty());
-        ensure!(cluster.run_until(5 * DURATION, has_pages).await?);
+        // By then the streams with long windows have packed pages.
+        cluster.run_until(2 * DURATION, |_| false).await?;
+        ensure!(has_pages(cluster));
         cluster.publishers.killed.cancel();
         for prefix in ["pages-", "snapshot", "log."] {
             for machine in &cluster.machines {

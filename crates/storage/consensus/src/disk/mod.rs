@@ -651,6 +651,37 @@ mod tests {
     }
 
     #[test]
+    fn corrupt_file_is_found_and_written_again() {
+        let (directory, snapshot) = (tempfile::tempdir().unwrap(), create_paged_snapshot(0..3));
+        let (disk, mut log) = (Disk::open(directory.path()).unwrap(), Vec::new());
+        append_frame(b"entry", &mut log);
+        disk.write_snapshot(&snapshot).unwrap();
+        disk.write_log(&LogWrite::Replace(log.clone())).unwrap();
+        let page_path = list_page_files(directory.path()).remove(0).1;
+        for path in [page_path, disk.get_path(SNAPSHOT), disk.get_path(LOG)] {
+            let verify_files = || {
+                disk.list_files()
+                    .into_iter()
+                    .for_each(|file| _ = disk.verify_file(file))
+            };
+            verify_files();
+            assert!(!disk.is_snapshot_lost());
+            disk.write_log(&LogWrite::Append(log.clone())).unwrap();
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[17] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            verify_files();
+            if path == disk.get_path(LOG) {
+                disk.write_log(&LogWrite::Append(log.clone())).unwrap_err();
+            } else {
+                assert!(disk.is_snapshot_lost());
+                disk.write_snapshot(&snapshot).unwrap();
+                assert_eq!(disk.read_snapshot().unwrap().as_ref(), Some(&snapshot));
+            }
+        }
+    }
+
+    #[test]
     fn log_has_blocks_for_further_entries() {
         let directory = tempfile::tempdir_in("/dev/shm").unwrap();
         let disk = Disk::open(directory.path()).unwrap();

@@ -6,14 +6,16 @@
 use std::time::Duration;
 
 use super::{HEARTBEAT_INTERVAL, Replica, Role};
-use crate::{LogId, ReplicaId, generation::get_generation, links::Link, message::Message};
+use crate::{LogId, ReplicaId, generation::get_generation, message::Message};
 
 /// Five heartbeats. With an election and a commit after it, a failover fits into 250 ms.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Replica {
     pub(super) fn get_election_timeout(&self) -> Duration {
-        let silences = self.links.iter().map(Link::estimate_max_silence);
+        let silences = (self.id.peers().into_iter())
+            .filter(|&peer| !self.is_slow_peer(peer))
+            .map(|peer| self.links[peer.index()].estimate_max_silence());
         MIN_ELECTION_TIMEOUT + silences.max().unwrap_or_default()
     }
 
@@ -206,6 +208,22 @@ impl Replica {
         let margin = MIN_ELECTION_TIMEOUT + links[0].sync_time.max(links[1].sync_time);
         self.has_committed_as_leader()
             && links.iter().all(|link| link.has_faster_alternative(margin))
+    }
+
+    /// [`Self::is_link_bottleneck`] as the other two replicas see it, since the resignation of `peer`
+    /// waits behind all that it has sent. They elect one of themselves, and do not wait for `peer`.
+    pub(super) fn is_slow_peer(&self, peer: ReplicaId) -> bool {
+        let third = &self.links[self.id.get_third(peer).index()];
+        if !(self.can_lead() && third.placement.can_lead && third.is_up(self.now)) {
+            return false;
+        }
+        let sync_time = (self.persistence.estimate_sync_time(self.now)).max(third.sync_time);
+        let limit = MIN_ELECTION_TIMEOUT + sync_time + 4 * third.round_trip;
+        let round_trips = [
+            self.get_median_round_trip(peer),
+            third.placement.third_round_trip,
+        ];
+        (round_trips.into_iter().flatten().min()).is_some_and(|round_trip| round_trip > limit)
     }
 
     /// A commit needs the leader's disk. Whether both followers are waiting for it, and are faster.

@@ -504,6 +504,8 @@ impl Replica {
     /// Processes a message that counts only in the term in which it was sent.
     fn handle_term_message(&mut self, from: ReplicaId, message: Message) {
         match message {
+            Message::PreVoteRequest { .. } | Message::VoteRequest { .. } | Message::Append(_)
+                if self.is_slow_peer(from) => {}
             Message::PreVoteRequest { last } => self.handle_pre_vote_request(from, last),
             Message::PreVoteGranted => self.handle_pre_vote(),
             Message::VoteRequest { process_id, last } => {

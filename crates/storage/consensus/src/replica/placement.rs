@@ -129,7 +129,7 @@ impl Replica {
         }
     }
 
-    fn get_median_round_trip(&self, peer: ReplicaId) -> Option<Duration> {
+    pub(super) fn get_median_round_trip(&self, peer: ReplicaId) -> Option<Duration> {
         (self.is_link_up(peer)).then_some(self.links[peer.index()].median_round_trip)
     }
 }

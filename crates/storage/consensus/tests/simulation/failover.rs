@@ -180,6 +180,27 @@ fn leader_whose_links_slow_down_gradually_is_replaced() {
     }
 }
 
+/// The leader's messages keep arriving, but ever later, as behind the queue of a congested link.
+#[test]
+fn followers_do_not_wait_for_the_resignation_of_a_congested_leader() {
+    for growth_factor in [1, 2, 3] {
+        let mut cluster = Cluster::start_healthy();
+        cluster.run_for(2000).unwrap();
+        let (leader, start_ms) = (cluster.find_leader().unwrap(), cluster.now_ms);
+        let has_successor = |cluster: &Cluster| {
+            let leader_of = |id: ReplicaId| cluster.get_status(id.index()).leader;
+            (leader.peers().into_iter()).all(|id| leader_of(id).is_some_and(|id| id != leader))
+        };
+        while !has_successor(&cluster) {
+            let elapsed_ms = cluster.now_ms - start_ms;
+            assert!(elapsed_ms < 1800, "growth_factor {growth_factor}");
+            cluster.network.queue_delay_ms[leader.index()] = growth_factor * elapsed_ms;
+            cluster.run_step().unwrap();
+        }
+        assert!(cluster.measure_requests(&leader.peers()).unwrap() < 100);
+    }
+}
+
 #[test]
 fn leader_keeps_its_term_when_all_links_slow_down() {
     let mut cluster = Cluster::start_healthy();

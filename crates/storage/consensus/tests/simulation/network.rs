@@ -16,6 +16,8 @@ pub struct Network {
     pub delay_ms: RangeInclusive<u64>,
     /// Added to the delay of each message to or from a replica.
     pub extra_delay_ms: [u64; 3],
+    /// Added to the delay of each message from a replica.
+    pub queue_delay_ms: [u64; 3],
     /// The probability of each of a loss, a repetition and a long delay.
     pub fault_probability: f64,
     /// By recipient, then by arrival time and serial number.
@@ -29,6 +31,7 @@ impl Network {
             is_cut: Default::default(),
             delay_ms,
             extra_delay_ms: [0; 3],
+            queue_delay_ms: [0; 3],
             fault_probability: 0.0,
             queues: Default::default(),
             sent_count: 0,
@@ -58,7 +61,9 @@ impl Network {
         if self.is_cut[from.index()][to.index()] || random.random_bool(self.fault_probability) {
             return;
         }
-        let extra_ms = self.extra_delay_ms[from.index()] + self.extra_delay_ms[to.index()];
+        let extra_ms = self.extra_delay_ms[from.index()]
+            + self.extra_delay_ms[to.index()]
+            + self.queue_delay_ms[from.index()];
         let copy_count = 1 + usize::from(random.random_bool(self.fault_probability));
         for copy in std::iter::repeat_n(envelope, copy_count) {
             let is_delayed = random.random_bool(self.fault_probability);

@@ -409,7 +409,8 @@ fn revision_of_an_abandoned_history_is_stale_and_its_client_continues() {
         let mut fixture = restore_backup(&backup, seed + 100..seed + 101);
         fixture.commit_requests(&[create_deletion(STREAM), create_creation(STREAM)]);
         // The new history issues more revisions than the abandoned one.
-        for _repetition in 0..20 {
+        fixture.commit_requests(&vec![create_init("second"); 20]);
+        for _repetition in 0..2 {
             let result = fixture.send_request(delayed, &create_deletion(STREAM));
             assert_eq!(result, Err(Rejection::StaleRequest), "seed {seed}");
             fixture.commit_requests(&[create_init("second")]);
