@@ -22,24 +22,42 @@ pub fn parse_webvtt_file(bytes: &[u8]) -> Result<TextInput> {
         return Err(TextError::MissingSignature);
     }
     let lines = Vec::from_iter((1..).zip(text.lines()));
-    let blocks = lines.split(|(_, line)| line.trim().is_empty());
     let (mut input, mut offset_us) = (TextInput::new(TextFormat::WebVtt), 0);
-    for (index, block) in blocks.filter(|block| !block.is_empty()).enumerate() {
-        if starts_with_keyword(block, "NOTE") {
-            continue;
-        }
+    // Each cue's offset, and its lines from the timing line on.
+    let mut cues: Vec<(i64, Vec<Line>)> = Vec::new();
+    let mut follows_cue = false;
+    for block in split_blocks(&lines) {
         let first_timing = block.iter().position(|(_, line)| line.contains(ARROW));
         let (head, cue_lines) = block.split_at(first_timing.unwrap_or(block.len()));
-        if index == 0 {
-            offset_us = read_header(head, &mut input)?;
-        } else if cue_lines.is_empty() {
-            read_definition(block, &mut input)?;
+        let keyword = find_keyword(block[0].1);
+        follows_cue &= keyword.is_none();
+        match keyword {
+            Some(SIGNATURE) => offset_us = read_header(head, &mut input)?,
+            Some("NOTE") if !cue_lines.first().is_some_and(starts_with_time) => continue,
+            Some("NOTE") => {}
+            Some(_) if cue_lines.is_empty() => read_definition(block, &mut input)?,
+            _ => {
+                // The line before a timing line is that cue's identifier.
+                let text = &head[..head
+                    .len()
+                    .saturating_sub(usize::from(first_timing.is_some()))];
+                if let Some(&line) = text.iter().find(|line| starts_with_time(line)) {
+                    return Err(describe_line(line, "has a time, but no -->"));
+                }
+                // Players would skip text after an empty line. A number is a stray identifier.
+                let is_number = matches!(text, [(_, line)] if line.trim().parse::<u64>().is_ok());
+                if let Some((_, lines)) = cues.last_mut().filter(|_| follows_cue && !is_number) {
+                    lines.extend(text);
+                }
+            }
         }
         // A timing line begins a cue even without an empty line before it.
-        for lines in cue_lines.chunk_by(|_, (_, line)| !line.contains(ARROW)) {
-            let cue = parse_cue(lines)?;
-            input.cues.extend(cue.map(|cue| cue.shift_time(offset_us)));
-        }
+        let chunks = cue_lines.chunk_by(|_, (_, line)| !line.contains(ARROW));
+        cues.extend(chunks.map(|lines| (offset_us, lines.into())));
+        follows_cue |= !cue_lines.is_empty();
+    }
+    for (offset_us, lines) in cues {
+        (input.cues).extend(parse_cue(&lines)?.map(|cue| cue.shift_time(offset_us)));
     }
     input.cues.sort_by_key(|cue| cue.start_us);
     Ok(input)
@@ -52,7 +70,7 @@ pub(crate) fn create_cue(
     payload: &str,
 ) -> Result<Option<Cue>> {
     let payload = normalize_lines(payload).replace(ARROW, "--&gt;");
-    let lines = Vec::from_iter(payload.lines().filter(|line| !line.trim().is_empty()));
+    let lines = Vec::from_iter(payload.lines().filter(|line| !line.trim_ascii().is_empty()));
     let is_setting = |word: &&str| !word.contains(ARROW) && !word.contains('\0');
     let settings = Vec::from_iter(settings.split_whitespace().filter(is_setting)).join(" ");
     let cue = Cue {
@@ -65,7 +83,7 @@ pub(crate) fn create_cue(
     if cue.count_bytes() > MAX_CUE_BYTES {
         return Err(TextError::CueTooLarge(cue.count_bytes()));
     }
-    Ok(Some(cue).filter(|cue| !cue.text.is_empty() && start_us < end_us))
+    Ok(Some(cue).filter(|cue| !cue.text.trim().is_empty() && start_us < end_us))
 }
 
 /// Returns the payload of `cue`, with its offset added to the timestamp tags.
@@ -89,13 +107,49 @@ pub(crate) fn shift_payload(cue: &Cue) -> Cow<'_, str> {
 }
 
 fn normalize_lines(text: &str) -> String {
-    text.replace("\r\n", "\n")
+    // A file with CRLF that is written in text mode on Windows gets a second CR.
+    text.replace("\r\r\n", "\n")
+        .replace("\r\n", "\n")
         .replace('\r', "\n")
         .replace('\0', "\u{fffd}")
 }
 
-fn starts_with_keyword(block: &[Line], keyword: &str) -> bool {
-    block[0].1.split_whitespace().next() == Some(keyword)
+/// Splits `lines` at empty ones. A line of spaces belongs to its block, unless the start of another follows.
+fn split_blocks<'a, 'b>(lines: &'b [Line<'a>]) -> Vec<&'b [Line<'a>]> {
+    let is_blank = |(_, line): &Line| line.trim().is_empty();
+    let mut blocks = Vec::new();
+    for mut rest in lines.split(|(_, line)| line.is_empty()) {
+        while let Some(first_index) = rest.iter().position(|line| !is_blank(line)) {
+            rest = &rest[first_index..];
+            let begins_block = |&index: &usize| {
+                let has_timing =
+                    || (rest[index..].iter().take(2)).any(|(_, line)| line.contains(ARROW));
+                rest[index - 1].1.trim_ascii().is_empty()
+                    && !is_blank(&rest[index])
+                    && (find_keyword(rest[index].1).is_some() || has_timing())
+            };
+            let block;
+            (block, rest) = rest.split_at((1..rest.len()).find(begins_block).unwrap_or(rest.len()));
+            blocks.push(block);
+        }
+    }
+    blocks
+}
+
+/// Returns the keyword of the block that `line` begins. Joined files have several headers.
+fn find_keyword(line: &str) -> Option<&'static str> {
+    let word = line
+        .trim_start_matches('\u{feff}')
+        .split_whitespace()
+        .next()?;
+    [SIGNATURE, "NOTE", "STYLE", "REGION"]
+        .into_iter()
+        .find(|keyword| *keyword == word)
+}
+
+fn starts_with_time((_, line): &Line) -> bool {
+    let first_word = line.trim_start().split([' ', '\t', '-']).next();
+    first_word.and_then(parse_timestamp).is_some()
 }
 
 /// Returns what `X-TIMESTAMP-MAP` adds to the file's times.
@@ -127,26 +181,15 @@ fn parse_timestamp_map(fields: &str) -> Option<i64> {
     )
 }
 
-/// Reads a block without a timing line.
+/// Reads a `STYLE` or `REGION` block.
 fn read_definition(block: &[Line], input: &mut TextInput) -> Result<()> {
-    if starts_with_keyword(block, "STYLE") || starts_with_keyword(block, "REGION") {
-        for (_, line) in block {
-            input.definitions.extend([line, "\n"]);
-        }
-        input.definitions.push('\n');
-        return match input.definitions.len() {
-            ..=MAX_CUE_BYTES => Ok(()),
-            length => Err(TextError::CueTooLarge(length)),
-        };
+    for (_, line) in block.iter().filter(|(_, line)| !line.trim().is_empty()) {
+        input.definitions.extend([line, "\n"]);
     }
-    // Players skip any other block too, but one that has a time is a cue with a wrong arrow.
-    let starts_with_time = |(_, line): &&Line| {
-        let first_word = line.split([' ', '\t', '-']).next();
-        first_word.and_then(parse_timestamp).is_some()
-    };
-    match block.iter().find(starts_with_time) {
-        Some(&line) => Err(describe_line(line, "has a time, but no -->")),
-        None => Ok(()),
+    input.definitions.push('\n');
+    match input.definitions.len() {
+        ..=MAX_CUE_BYTES => Ok(()),
+        length => Err(TextError::CueTooLarge(length)),
     }
 }
 

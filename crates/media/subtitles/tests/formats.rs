@@ -48,12 +48,35 @@ fn file_as_editors_save_it_equals_the_clean_one() {
         format!("\u{feff}{}", FILE.replace('\n', "\r\n")),
         FILE.replace('\n', "\r"),
         FILE.replace("\n\n", "\n \t\n\n"),
+        FILE.replace("\n\n", "\n \n"),
+        FILE.replace('\n', "\r\r\n"),
+        FILE.replace("\nSecond", "\n \nSecond"),
+        FILE.replace("\nSecond", "\n\nSecond"),
+        FILE.replace("\nLater", "\n \nLater"),
+        FILE.replace("\nLater", "\n\nLater"),
+        FILE.replace("\n\n1\n", "\n1\n"),
+        FILE.replace("\n\n01", "\n\n2\n\n01"),
+        FILE.replace("\n\n01", "\n\n\u{feff}WEBVTT\nKind: captions\n\n01"),
         FILE.replace(".000", ",000"),
         FILE.replace("line\n\n01", "line\n01"),
         format!("\n{}", FILE.trim_end()),
     ] {
         assert_eq!(parse(&text), parse(FILE), "{text:?}");
     }
+}
+
+#[test]
+fn line_of_other_white_space_stays_in_its_cue() {
+    let input = parse(
+        "WEBVTT\n\n00:01.000 --> 00:02.000\nA\n\u{a0}\nNOTE B\n\n00:03.000 --> 00:04.000\n\u{3000}\nC\n",
+    );
+    assert_eq!(
+        describe_cues(&input.cues),
+        [
+            (1000, 2000, "A\n\u{a0}\nNOTE B"),
+            (3000, 4000, "\u{3000}\nC")
+        ]
+    );
 }
 
 #[test]
