@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livetier_cmaf::{InitSection, SCTE35_SCHEME};
-use livetier_sequencer::sources::EventUpload;
+use livetier_sequencer::sources::{EventUpload, MAX_APPEND_EVENTS};
+use livetier_timeline::SpliceSignal;
 
 use super::outbox::{Outbox, Upload};
 use crate::core::{Failure, FailureReason, signals::convert_message};
@@ -30,9 +31,21 @@ pub(super) async fn forward_events(
         }
     }
     upload.events.dedup_by(|next, event| next.is_copy_of(event));
-    if !upload.events.is_empty() {
-        outbox.send_upload(Upload::Events(upload)).await?;
+    // The origins limit other messages apart from those of breaks, and refuse an upload as a whole.
+    let (others, breaks): (Vec<_>, Vec<_>) = (std::mem::take(&mut upload.events).into_iter())
+        .partition(|event| event.content.get_signal() == Some(SpliceSignal::Other));
+    let mut result = Ok(());
+    for events in [breaks, others]
+        .iter()
+        .flat_map(|events| events.chunks(MAX_APPEND_EVENTS))
+    {
+        let upload = EventUpload {
+            events: events.into(),
+            ..upload.clone()
+        };
+        result = result.and(outbox.send_upload(Upload::Events(upload)).await);
     }
+    result?;
     cause.map_or(Ok(()), |cause| {
         Err(FailureReason::InvalidInput.with_message(format!(
             "an event of the event track is not signalled: {cause}"

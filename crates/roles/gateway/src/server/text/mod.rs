@@ -2,9 +2,12 @@
 //! no rule for runs, holes or silent tracks applies to such a track.
 
 mod arrival;
+mod buffers;
 mod detection;
 mod events;
+mod file_names;
 mod outbox;
+mod sections;
 mod upload;
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};

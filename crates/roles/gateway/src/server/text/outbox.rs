@@ -1,31 +1,27 @@
 //! One stream's subtitle sections, and its uploads that the origins do not hold yet. Both are on disk.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     io,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use livetier_cmaf::InitSection;
 use livetier_ingest_client::IngestError;
 use livetier_sequencer::{sources::EventUpload, text::TextUpload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::arrival::Arrival;
+use super::{arrival::Arrival, file_names::RecentFiles, sections::Sections};
 use crate::{
     core::{Disk, Failure, FailureReason},
-    paths::{self, SectionFile},
     server::{directory::Directory, services::Services},
 };
 
 const SECTIONS_FILE: &str = "sections.json";
 const UPLOAD_SUFFIX: &str = ".upload";
-/// The oldest section is forgotten beyond this count.
-const MAX_SECTIONS: usize = 256;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// An encoder may send its next video only after this reply, so the origins are not awaited longer.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
@@ -33,6 +29,9 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Outbox {
+    /// The size of the bodies that the stream's requests hold.
+    pub buffered_bytes: AtomicUsize,
+    pub recent_files: Mutex<RecentFiles>,
     stream: String,
     directory: Directory,
     services: Arc<Services>,
@@ -42,25 +41,11 @@ pub(super) struct Outbox {
 }
 
 struct State {
-    /// Oldest first.
-    sections: VecDeque<Section>,
+    sections: Sections,
     /// The size of each upload on disk, by its number. A task uploads them while there are any.
     backlog: BTreeMap<u64, usize>,
     next_number: u64,
     used_at: Instant,
-}
-
-struct Section {
-    stored: StoredSection,
-    name: String,
-    init: Arc<InitSection>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct StoredSection {
-    run: Option<String>,
-    file: String,
-    bytes: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,18 +84,15 @@ impl Outbox {
         }
         // Without its section, a track's next fragment gets `missing_init`.
         let bytes = directory.read_file(SECTIONS_FILE).unwrap_or_default();
-        let stored: Vec<StoredSection> = serde_json::from_slice(&bytes).unwrap_or_default();
-        let sections = stored.into_iter().filter_map(|stored| {
-            let init = InitSection::parse_text(&stored.bytes).ok()?;
-            Some(Section::new(stored, init.into()))
-        });
         let has_backlog = !backlog.is_empty();
         let outbox = Arc::new(Self {
+            buffered_bytes: AtomicUsize::new(0),
+            recent_files: Mutex::default(),
             stream: stream.into(),
             directory,
             services,
             state: Mutex::new(State {
-                sections: sections.collect(),
+                sections: Sections::decode(&bytes),
                 next_number: backlog.keys().next_back().map_or(0, |number| number + 1),
                 backlog,
                 used_at: Instant::now(),
@@ -133,18 +115,7 @@ impl Outbox {
         run: Option<&str>,
         file: &str,
     ) -> Option<(String, Arc<InitSection>)> {
-        let state = self.state.lock();
-        let find_track = |name: &str| {
-            let mut sections = state.sections.iter();
-            sections.find(|section| section.matches_file(run, name, file))
-        };
-        let (name, _) = paths::find_segment_track(file, |name| {
-            Some(SectionFile::new(
-                &find_track(name)?.stored.file,
-                &find_track(name)?.init,
-            ))
-        })?;
-        find_track(&name).map(|section| (name.clone(), section.init.clone()))
+        self.state.lock().sections.find_section(run, file)
     }
 
     /// Returns once the section is on disk.
@@ -154,23 +125,16 @@ impl Outbox {
         file: &str,
         init: Arc<InitSection>,
     ) -> Result<(), Failure> {
-        let stored = StoredSection {
-            run: run.map(String::from),
-            file: file.into(),
-            bytes: init.bytes.clone(),
-        };
-        self.remove_section(run, file);
-        {
-            let sections = &mut self.state.lock().sections;
-            sections.push_back(Section::new(stored, init));
-            sections.drain(..sections.len().saturating_sub(MAX_SECTIONS));
-        }
+        (self.state.lock().sections).insert_section(run, file, init);
         self.clone().write_sections().await
     }
 
-    /// Forgets the text track whose section was uploaded to `file`.
+    /// Forgets the text track whose section was uploaded to `file`, which now has that of audio or video.
     pub fn forget_section(self: &Arc<Self>, run: Option<&str>, file: &str) {
-        if self.remove_section(run, file) {
+        if run.is_none() {
+            self.recent_files.lock().forget_unnamed_files();
+        }
+        if self.state.lock().sections.remove_sections(run, file) {
             tokio::spawn(self.clone().write_sections());
         }
     }
@@ -205,15 +169,6 @@ impl Outbox {
             tokio::spawn(self.clone().upload_backlog());
         }
         Ok(())
-    }
-
-    fn remove_section(&self, run: Option<&str>, file: &str) -> bool {
-        let (sections, name) = (
-            &mut self.state.lock().sections,
-            paths::derive_init_track(file),
-        );
-        let index = (sections.iter()).position(|section| section.matches_file(run, &name, file));
-        index.and_then(|index| sections.remove(index)).is_some()
     }
 
     fn reserve_number(&self, byte_count: usize) -> Result<u64, Failure> {
@@ -306,10 +261,7 @@ impl Outbox {
 
     async fn write_sections(self: Arc<Self>) -> Result<(), Failure> {
         let _guard = self.sections_lock.lock().await;
-        let stored = Vec::from_iter(
-            (self.state.lock().sections.iter()).map(|section| section.stored.clone()),
-        );
-        let bytes = serde_json::to_vec(&stored).expect("a section has only string keys");
+        let bytes = self.state.lock().sections.encode();
         self.write_file(SECTIONS_FILE.into(), bytes).await
     }
 
@@ -323,19 +275,5 @@ impl Outbox {
             FailureReason::Storage
                 .with_message(format!("cannot write subtitles to the spool: {error}"))
         })
-    }
-}
-
-impl Section {
-    fn new(stored: StoredSection, init: Arc<InitSection>) -> Self {
-        let name = paths::derive_init_track(&stored.file);
-        Self { stored, name, init }
-    }
-
-    /// Whether this is the section of the track `name` at `file`. Tracks can differ only in their extensions.
-    fn matches_file(&self, run: Option<&str>, name: &str, file: &str) -> bool {
-        (self.stored.run.as_deref(), &*self.name) == (run, name)
-            && paths::is_text_file(&self.stored.file) == paths::is_text_file(file)
-            && !paths::has_media_extension(file)
     }
 }

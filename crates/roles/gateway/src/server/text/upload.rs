@@ -17,7 +17,9 @@ use serde::Deserialize;
 
 use super::{
     TextRegistry,
+    buffers::Reservation,
     events::forward_events,
+    file_names::TextFile,
     outbox::{Outbox, Upload},
 };
 use crate::{
@@ -80,6 +82,7 @@ pub(crate) async fn receive_text(
     let mut section = forwarder.outbox.find_section(run, file);
     let (mut is_cmaf, mut has_item, mut pending_bytes) = (false, false, bytes.len());
     let mut first_failure = None;
+    let mut reservation = Reservation::new(&*registry.services, &forwarder.outbox.buffered_bytes);
     loop {
         // An MP4 file starts with the size of a box, which is far below 16 MiB here.
         is_cmaf |= bytes.first() == Some(&0);
@@ -105,6 +108,7 @@ pub(crate) async fn receive_text(
             }
         }
         check_size(pending_bytes)?;
+        reservation.resize(pending_bytes)?;
         let Some(chunk) = body.read_chunk().await? else {
             break;
         };
@@ -116,10 +120,29 @@ pub(crate) async fn receive_text(
         splitter.check_end()?;
         return first_failure.map_or(Ok(()), Err);
     }
-    let (name, number) = paths::split_segment_number(file);
-    let extent = number.map_or(TextExtent::Unknown, TextExtent::Segment);
     // ffmpeg's segment muxer writes an empty file for a segment without cues.
     let input = parse_webvtt_file(if bytes.is_empty() { b"WEBVTT" } else { &bytes })?;
+    let language = forwarder.query.language.clone().or(input.language.clone());
+    // The digits of a language such as es-419 are no segment number.
+    let whole_name = paths::derive_init_track(file);
+    let (name, number) = match &language {
+        Some(tag)
+            if tag.contains('-')
+                && (whole_name.to_lowercase().replace('_', "-")).ends_with(&tag.to_lowercase()) =>
+        {
+            (whole_name, None)
+        }
+        _ => paths::split_segment_number(file),
+    };
+    let text_file = TextFile {
+        run: run.map(String::from),
+        track: name.clone(),
+        path: file.into(),
+        number,
+        language,
+    };
+    (forwarder.outbox.recent_files.lock()).insert_file(text_file, &input.cues)?;
+    let extent = number.map_or(TextExtent::Unknown, TextExtent::Segment);
     forwarder.forward_input(name, input, &[], extent).await
 }
 
