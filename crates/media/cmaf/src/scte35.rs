@@ -27,9 +27,11 @@ pub enum Splice {
     },
     /// Ends the break `event_id`.
     In { event_id: u32 },
+    /// Withdraws the start `event_id`.
+    Cancel { event_id: u32 },
     /// A message that signals nothing.
     Heartbeat,
-    /// Any other message, such as a cancellation, a programme boundary or an encrypted one.
+    /// Any other message, such as a programme boundary or an encrypted one.
     Other,
 }
 
@@ -47,7 +49,25 @@ pub enum SpliceError {
 }
 
 impl Splice {
+    /// Returns the message's first start, or else its first end, or else its first meaning.
     pub fn parse(section: &[u8]) -> Result<Self, SpliceError> {
+        let splices = Self::parse_all(section)?
+            .into_iter()
+            .map(|(splice, _)| splice);
+        let get_rank = |splice: &Self| {
+            (
+                !matches!(splice, Self::Out { .. }),
+                !matches!(splice, Self::In { .. }),
+            )
+        };
+        Ok(splices.min_by_key(get_rank).unwrap_or(Self::Other))
+    }
+
+    /// Returns the meaning of the command with 0, or that of each segmentation descriptor of a `time_signal`
+    /// with its `segmentation_type_id`. An end has that of its start, and a cancellation 255.
+    ///
+    /// The origins' state machine calls this, so stored logs depend on the result.
+    pub fn parse_all(section: &[u8]) -> Result<Vec<(Self, u8)>, SpliceError> {
         let [TABLE_ID, high, low, ..] = *section else {
             return Err(SpliceError::TableId);
         };
@@ -61,11 +81,15 @@ impl Splice {
         let is_encrypted = section[4] & 0x80 != 0;
         let command = &section[COMMAND_OFFSET..length - CRC_BYTES];
         let splice = match section[COMMAND_OFFSET - 1] {
-            _ if is_encrypted => Some(Self::Other),
-            SPLICE_INSERT => read_splice_insert(BitReader::new(command)),
+            _ if is_encrypted => Some(vec![(Self::Other, 0)]),
+            SPLICE_INSERT => {
+                read_splice_insert(BitReader::new(command)).map(|splice| vec![(splice, 0)])
+            }
             TIME_SIGNAL => read_time_signal(command),
-            SPLICE_NULL | BANDWIDTH_RESERVATION if command == [0, 0] => Some(Self::Heartbeat),
-            _ => Some(Self::Other),
+            SPLICE_NULL | BANDWIDTH_RESERVATION if command == [0, 0] => {
+                Some(vec![(Self::Heartbeat, 0)])
+            }
+            _ => Some(vec![(Self::Other, 0)]),
         };
         splice.ok_or(SpliceError::Truncated)
     }
@@ -74,7 +98,7 @@ impl Splice {
 fn read_splice_insert(mut bits: BitReader) -> Option<Splice> {
     let event_id = bits.read_bits(32)?;
     if is_cancellation(&mut bits)? {
-        return Some(Splice::Other);
+        return Some(Splice::Cancel { event_id });
     }
     let flags = bits.read_bits(8)?;
     let [is_out, is_program, has_duration, is_immediate] =
@@ -103,30 +127,25 @@ fn read_splice_insert(mut bits: BitReader) -> Option<Splice> {
     })
 }
 
-/// The first descriptor that starts a break decides, or else the first that ends one.
-fn read_time_signal(command: &[u8]) -> Option<Splice> {
+fn read_time_signal(command: &[u8]) -> Option<Vec<(Splice, u8)>> {
     let time_bytes = if command.first()? & 0x80 == 0 { 1 } else { 5 };
     let (loop_length, rest) = command.get(time_bytes..)?.split_first_chunk()?;
     let mut descriptors = rest.get(..u16::from_be_bytes(*loop_length).into())?;
-    let mut result = Splice::Other;
+    let mut splices = Vec::new();
     while let Some((&[tag, length], rest)) = descriptors.split_first_chunk() {
         let content;
         (content, descriptors) = rest.split_at_checked(length.into())?;
         if let (SEGMENTATION_DESCRIPTOR, Some(fields)) = (tag, content.strip_prefix(b"CUEI")) {
-            match read_segmentation(BitReader::new(fields))? {
-                splice @ Splice::Out { .. } => return Some(splice),
-                splice if result == Splice::Other => result = splice,
-                _ => {}
-            }
+            splices.push(read_segmentation(BitReader::new(fields))?);
         }
     }
-    Some(result)
+    Some(splices)
 }
 
-fn read_segmentation(mut bits: BitReader) -> Option<Splice> {
+fn read_segmentation(mut bits: BitReader) -> Option<(Splice, u8)> {
     let event_id = bits.read_bits(32)?;
     if is_cancellation(&mut bits)? {
-        return Some(Splice::Other);
+        return Some((Splice::Cancel { event_id }, u8::MAX));
     }
     let flags = bits.read_bits(8)?;
     let (is_program, has_duration) = (flags & 0x80 != 0, flags & 0x40 != 0);
@@ -143,14 +162,15 @@ fn read_segmentation(mut bits: BitReader) -> Option<Splice> {
     let upid_bytes = bits.read_bits(16)? & 0xff;
     skip_bytes(&mut bits, upid_bytes)?;
     let kind = bits.read_bits(8)?;
-    Some(match kind % 2 {
+    let splice = match kind % 2 {
         _ if !BREAK_START_TYPES.contains(&(kind & !1)) => Splice::Other,
         0 => Splice::Out {
             event_id,
             duration_us,
         },
         _ => Splice::In { event_id },
-    })
+    };
+    Some((splice, kind as u8 & !1))
 }
 
 fn is_cancellation(bits: &mut BitReader) -> Option<bool> {

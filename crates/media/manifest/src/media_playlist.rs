@@ -230,10 +230,16 @@ impl SegmentWriter<'_> {
             self.write_map(text, init);
         }
         if self.encrypted_stream.is_some() {
-            // Players take the keys of a delta's segments from the delta alone.
-            let previous = previous.filter(|_| header.msn != self.first_written_msn);
-            let previous_key = previous.and_then(|previous| self.find_key(previous));
-            write_key_tags(text, self.find_key(entry), previous_key);
+            let (key, length) = (self.find_key(entry), text.len());
+            write_key_tags(
+                text,
+                key,
+                previous.and_then(|previous| self.find_key(previous)),
+            );
+            // Some players take the keys of a delta's segments from the delta alone.
+            if header.msn == self.first_written_msn && text.len() == length {
+                write_key_tags(text, key, None);
+            }
         }
         if !is_date_implied {
             let date_us = header.date_us + header.program_date_offset_us;

@@ -12,13 +12,18 @@ use livetier_timeline::{Cue, TextFormat};
 
 use crate::{ClockTime, imsc, webvtt};
 
+/// The header of the segments whose definitions have none.
+const V3_HEADER: &str = "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:0\n\n";
+
 /// Renders the cues that overlap `range_us` as a file for HLS. Each has its whole duration, so that
-/// players recognize its repetition in later files. `definitions` are `STYLE` and `REGION` blocks.
+/// players recognize its repetition in later files. `definitions` are the header, and `STYLE` and
+/// `REGION` blocks.
 pub fn render_webvtt_file(definitions: &[u8], cues: &[Cue], range_us: Range<i64>) -> Bytes {
-    let mut text = format!(
-        "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:0\n\n{}",
-        String::from_utf8_lossy(definitions).trim_start()
-    );
+    let definitions = String::from_utf8_lossy(definitions);
+    let mut text = match definitions.starts_with(webvtt::SIGNATURE) {
+        true => definitions.into_owned(),
+        false => format!("{V3_HEADER}{}", definitions.trim_start()),
+    };
     let mut cues = Vec::from_iter(cues.iter().filter(|cue| cue.overlaps(&range_us)));
     cues.sort_by_key(|cue| cue.start_us);
     for cue in cues {

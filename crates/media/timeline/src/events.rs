@@ -1,6 +1,6 @@
 //! Timed events, such as advert breaks.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use crate::{
 
 /// The longest event: one day.
 const MAX_EVENT_DURATION_US: u64 = 86_400_000_000;
+/// A break without a duration and without an end counts as running for this long.
+const MAX_OPEN_BREAK_US: i64 = 3_600_000_000;
 /// The largest number of [`InbandEventStream`]s of one track.
 pub const MAX_INBAND_EVENT_STREAMS: usize = 8;
 /// The largest `splice_info_section`.
@@ -30,7 +32,7 @@ pub struct Event {
     /// What HLS playlists add to `date_us`.
     pub program_date_offset_us: i64,
     pub content: EventContent,
-    /// The event that started the break which this one ends.
+    /// The event that started the break which this one ends or cancels.
     pub break_start: Option<Arc<Event>>,
 }
 
@@ -81,6 +83,29 @@ impl Event {
     /// The date at which the event ends, or starts if it has no duration.
     pub fn end_date_us(&self) -> i64 {
         (self.date_us).saturating_add_unsigned(self.content.duration_us.unwrap_or(0))
+    }
+
+    /// Whether it withdraws `break_start`, which then had not begun.
+    pub fn is_cancellation(&self) -> bool {
+        self.break_start.is_some()
+            && !matches!(self.content.get_signal(), Some(SpliceSignal::In(_)))
+    }
+
+    /// Returns those of `events` that end or cancel a break, by the number of its start.
+    pub fn index_break_ends<'a>(events: impl Iterator<Item = &'a Self>) -> BTreeMap<u32, &'a Self> {
+        let ends = events.filter_map(|event| Some((event.break_start.as_ref()?.number, event)));
+        ends.collect()
+    }
+
+    /// The date up to which the event really lasts. `end` is the event whose `break_start` it is.
+    pub fn compute_last_date_us(&self, end: Option<&Self>) -> i64 {
+        match (end, self.content.get_signal(), self.content.duration_us) {
+            (Some(end), ..) => end.date_us.max(self.date_us),
+            (None, Some(SpliceSignal::Out(_)), None) => {
+                self.date_us.saturating_add(MAX_OPEN_BREAK_US)
+            }
+            _ => self.end_date_us(),
+        }
     }
 }
 

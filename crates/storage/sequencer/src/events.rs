@@ -1,16 +1,24 @@
 //! Adds timed events to a stream, and removes those that have left its window.
 
-use std::sync::Arc;
+mod breaks;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{Splice, SpliceError};
 use livetier_timeline::{Event, EventContent, Record, Scte35Message, SpliceSignal, validate_name};
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, Rejection, editor::StreamEditor, parts::validate_size};
+use self::breaks::{is_break_signal, list_cancellations};
+use crate::{Outcome, Rejection, RuleVersion, editor::StreamEditor, parts::validate_size};
 
-/// Limits a stream's events within the window, because every playlist and every cold node has them.
+/// Limits the events that a standby keeps, and by [`RuleVersion::V3`] those of a stream.
 pub(crate) const MAX_EVENTS: usize = 1024;
+/// Limits a stream's events within the window, because every playlist and every cold node has them.
+/// Those of advert breaks have this much, and so have all others.
+const MAX_EVENT_BYTES: usize = 2 << 20;
+/// An event counts for its SCTE-35 message, or for this much.
+const MIN_EVENT_BYTES: usize = 512;
 /// An event may be announced up to a day before it starts.
 const MAX_LEAD_US: i64 = 86_400_000_000;
 /// Starts the identifier of an event from an encoder. No request can use it: see [`validate_name`].
@@ -34,7 +42,7 @@ pub fn parse_scte35(section: Bytes) -> Result<Option<EventContent>, SpliceError>
             duration_us,
         } => (SpliceSignal::Out(event_id), duration_us),
         Splice::In { event_id } => (SpliceSignal::In(event_id), None),
-        Splice::Other => (SpliceSignal::Other, None),
+        Splice::Cancel { .. } | Splice::Other => (SpliceSignal::Other, None),
         Splice::Heartbeat => return Ok(None),
     };
     Ok(Some(EventContent {
@@ -68,8 +76,13 @@ impl StreamEditor<'_> {
         let offset_us = period.program_date_offset_us;
         let date_us = (request.program_date_us)
             .map_or(end_date_us, |date_us| date_us.saturating_sub(offset_us));
-        let id = Some(request.id.clone());
-        self.add_event(id, (date_us, offset_us), request.content.clone())?;
+        let (id, dates_us) = (Some(request.id.clone()), (date_us, offset_us));
+        self.check_event_capacity([&request.content].into_iter())?;
+        self.check_event_dates(date_us, &request.content)?;
+        let (ends, starts) = self.list_further_signals(&request.content);
+        self.add_missing_events(dates_us, ends);
+        self.add_event(id, dates_us, request.content.clone());
+        self.add_missing_events(dates_us, starts);
         Ok(Outcome::Applied)
     }
 
@@ -77,30 +90,83 @@ impl StreamEditor<'_> {
     /// all repeat an event, the last with dates of their own.
     pub fn add_encoder_event(
         &mut self,
-        (date_us, program_date_offset_us): (i64, i64),
+        dates_us: (i64, i64),
         content: EventContent,
     ) -> Result<(), Rejection> {
-        let tolerance_us = self.stream().definition.max_segment_duration_us();
-        let is_copy = |event: &Arc<Event>| {
-            event.date_us.abs_diff(date_us) <= tolerance_us
-                && match content.get_signal() {
-                    Some(SpliceSignal::Other) => event.content.scte35 == content.scte35,
-                    signal => event.content.get_signal() == signal,
-                }
-        };
-        if self.iter_events().any(is_copy) {
-            return Ok(());
-        }
-        self.add_event(None, (date_us, program_date_offset_us), content)
+        self.check_event_capacity([&content].into_iter())?;
+        self.check_event_dates(dates_us.0, &content)?;
+        let (ends, starts) = self.list_further_signals(&content);
+        self.add_missing_events(dates_us, ends.into_iter().chain([content]).chain(starts));
+        Ok(())
     }
 
-    /// Removes the events that end before the oldest retained segment.
+    /// Fails if `contents` would exceed the limit of their kind.
+    pub fn check_event_capacity<'c>(
+        &self,
+        contents: impl Iterator<Item = &'c EventContent>,
+    ) -> Result<(), Rejection> {
+        if self.rule_version < RuleVersion::V4 {
+            let count = self.stream().events.len() + contents.count();
+            return validate_size(
+                "the number of events in the stream's window",
+                count as u64,
+                MAX_EVENTS as u64,
+            );
+        }
+        let count_bytes = |content: &EventContent| {
+            (content.scte35.as_ref())
+                .map_or(0, |message| message.section.len())
+                .max(MIN_EVENT_BYTES)
+        };
+        let mut added_bytes = BTreeMap::new();
+        for content in contents {
+            let is_break = is_break_signal(content) || list_cancellations(content).next().is_some();
+            *added_bytes.entry(is_break).or_default() += count_bytes(content);
+        }
+        for (is_break, added_bytes) in added_bytes {
+            let events = (self.iter_events()).filter(|event| {
+                (is_break_signal(&event.content) || event.break_start.is_some()) == is_break
+            });
+            if events
+                .map(|event| count_bytes(&event.content))
+                .chain([added_bytes])
+                .sum::<usize>()
+                > MAX_EVENT_BYTES
+            {
+                return Err(Rejection::Invalid(format!(
+                    "the stream's window has reached its limit of {} events, or {MAX_EVENT_BYTES} bytes of SCTE-35, that {} a break",
+                    MAX_EVENT_BYTES / MIN_EVENT_BYTES,
+                    if is_break {
+                        "start or end"
+                    } else {
+                        "neither start nor end"
+                    },
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the events that end before the oldest retained segment. The start and the end of a break
+    /// remain together.
     pub fn expire_events(&mut self) {
         if self.stream().events.is_empty() {
             return;
         }
-        let first_date_us = self.get_first_date_us();
-        if (self.iter_events()).any(|event| event.end_date_us() < first_date_us) {
+        let window_start_us = self.get_first_date_us();
+        let mut first_date_us = window_start_us;
+        let has_expired = |date_us| (self.iter_events()).any(|event| event.end_date_us() < date_us);
+        if self.rule_version >= RuleVersion::V4 && has_expired(first_date_us) {
+            let ends = Event::index_break_ends(self.iter_events().map(|event| &**event));
+            for event in self.iter_events() {
+                let end = ends.get(&event.number).copied();
+                if event.compute_last_date_us(end).max(event.end_date_us()) >= window_start_us {
+                    let end_us = end.map_or(i64::MAX, Event::end_date_us);
+                    first_date_us = first_date_us.min(event.end_date_us()).min(end_us);
+                }
+            }
+        }
+        if has_expired(first_date_us) {
             self.recorder.emit_record(Record::EventsExpired {
                 epoch: self.epoch,
                 first_date_us,
@@ -108,56 +174,42 @@ impl StreamEditor<'_> {
         }
     }
 
-    fn add_event(
+    fn check_event_dates(&self, date_us: i64, content: &EventContent) -> Result<(), Rejection> {
+        let end_us = date_us.saturating_add_unsigned(content.duration_us.unwrap_or(0));
+        if date_us < 0 || end_us < self.get_first_date_us() {
+            return Err(Rejection::Invalid(
+                "the event at start_date ends before the stream's window".into(),
+            ));
+        }
+        if date_us - self.state.get_end_date(self.stream()).unwrap_or(date_us) > MAX_LEAD_US {
+            return Err(Rejection::Invalid(
+                "start_date is over 24 hours after the end of the stream's media".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    fn emit_event(
         &mut self,
         id: Option<String>,
         (date_us, program_date_offset_us): (i64, i64),
         content: EventContent,
-    ) -> Result<(), Rejection> {
-        validate_size(
-            "the number of events in the stream's window",
-            self.stream().events.len() as u64 + 1,
-            MAX_EVENTS as u64,
-        )?;
+        break_start: Option<Arc<Event>>,
+    ) {
         let number = self.state.event_count.wrapping_add(1);
+        self.state.event_count = number;
         let event = Event {
             number,
             id: id.unwrap_or_else(|| format!("{ENCODER_ID_PREFIX}{number}")),
             date_us,
             program_date_offset_us,
-            break_start: self.find_break_start(date_us, &content),
             content,
+            break_start,
         };
-        let end_date_us = self.state.get_end_date(self.stream()).unwrap_or(date_us);
-        if date_us < 0 || event.end_date_us() < self.get_first_date_us() {
-            return Err(Rejection::Invalid(
-                "the event at start_date ends before the stream's window".into(),
-            ));
-        }
-        if date_us - end_date_us > MAX_LEAD_US {
-            return Err(Rejection::Invalid(
-                "start_date is over 24 hours after the end of the stream's media".into(),
-            ));
-        }
-        self.state.event_count = number;
         self.recorder.emit_record(Record::EventAdded {
             epoch: self.epoch,
             event: event.into(),
         });
-        Ok(())
-    }
-
-    /// Returns the start of the break that `content` ends, unless another event has ended that.
-    fn find_break_start(&self, date_us: i64, content: &EventContent) -> Option<Arc<Event>> {
-        let Some(SpliceSignal::In(id)) = content.get_signal() else {
-            return None;
-        };
-        let start = self.iter_events().rfind(|event| {
-            event.content.get_signal() == Some(SpliceSignal::Out(id)) && event.date_us <= date_us
-        })?;
-        (self.iter_events())
-            .all(|event| event.break_start.as_ref() != Some(start))
-            .then(|| start.clone())
     }
 
     fn iter_events(&self) -> impl DoubleEndedIterator<Item = &Arc<Event>> {

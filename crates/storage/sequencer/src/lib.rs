@@ -344,7 +344,7 @@ impl Sequencer {
                 is_expired,
             };
             self.names.record_deletion(&stream.name, tombstone);
-            self.text.remove_stream(&stream.name);
+            self.remove_stream_text(epoch);
         }
         let mut recorder = Recorder {
             timeline: &mut self.timeline,

@@ -1,10 +1,10 @@
 //! Timed events as the event streams of a period, and the declaration of in-band events.
 
 use base64::{display::Base64Display, engine::general_purpose::STANDARD};
-use livetier_timeline::{Event, TrackDefinition};
+use livetier_timeline::TrackDefinition;
 
 use super::periods::Period;
-use crate::{StreamListing, format::XmlText};
+use crate::{StreamListing, date_ranges::DatedEvent, format::XmlText};
 
 /// SCTE 214-1.
 const SCTE35_SCHEME: &str = "urn:scte:scte35:2014:xml+bin";
@@ -17,18 +17,17 @@ const JSON_SCHEME: &str = "urn:livetier:event";
 pub(super) fn write_event_streams(
     text: &mut String,
     stream: &StreamListing,
+    events: &[DatedEvent],
     periods: &[Period],
     index: usize,
 ) {
-    if stream.events.is_empty() {
+    if events.is_empty() {
         return;
     }
     let period = &periods[index];
     let get_end_us =
         |period: &Period| period.first.date_us + period.omitted_us + period.duration_us;
-    let start_us = periods[..index]
-        .last()
-        .map_or(period.first.date_us, get_end_us);
+    let start_us = periods[..index].last().map_or(i64::MIN, get_end_us);
     let end_us = match stream.ended || index + 1 < periods.len() {
         true => get_end_us(period),
         false => i64::MAX,
@@ -37,30 +36,47 @@ pub(super) fn write_event_streams(
         (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
     let window_start_us = first_entries.map(|entry| entry.header.date_us).min();
     let origin_us = period.first.date_us + period.omitted_us;
-    let events = stream.events.iter().filter(|listed| {
-        (start_us..end_us).contains(&listed.event.date_us)
-            && Some(listed.event.end_date_us()) >= window_start_us
-            && (stream.definition.media_track_ids())
-                .any(|track| stream.is_event_listed(listed, track))
+    let events = events.iter().filter(|dated| {
+        (start_us..end_us).contains(dated.dates_us.start())
+            && Some(*dated.dates_us.end()) >= window_start_us
+            && !dated.is_cancelled
+            && (dated.event.content.scte35.is_some() || !dated.event.is_cancellation())
     });
-    let mut events = Vec::from_iter(events.map(|listed| &*listed.event));
-    events.sort_by_key(|event| event.date_us);
-    let scte35_events = events.iter().filter_map(|&event| {
-        let section = Base64Display::new(&event.content.scte35.as_ref()?.section, &STANDARD);
+    let mut events = Vec::from_iter(events);
+    events.sort_by_key(|dated| *dated.dates_us.start());
+    let mut messages = Vec::from_iter(
+        (events.iter())
+            .filter_map(|&dated| Some((dated, &dated.event.content.scte35.as_ref()?.section))),
+    );
+    // A message that starts or ends several breaks has an event for each, but a player needs it once.
+    messages.dedup_by(|next, previous| {
+        let is_copy = (next.0.event.date_us, next.1) == (previous.0.event.date_us, previous.1)
+            && (next.0.event.content.get_signal() != previous.0.event.content.get_signal()
+                || next.0.event.break_start != previous.0.event.break_start);
+        if is_copy && next.0.event.content.duration_us > previous.0.event.content.duration_us {
+            *previous = *next;
+        }
+        is_copy
+    });
+    let scte35_events = messages.into_iter().map(|(dated, section)| {
+        let section = Base64Display::new(section, &STANDARD);
         let signal =
             format!("<Signal xmlns=\"{SCTE35_NAMESPACE}\"><Binary>{section}</Binary></Signal>");
-        Some((event, signal))
+        (dated, signal)
     });
     write_event_stream(text, SCTE35_SCHEME, scte35_events, origin_us);
     let json_events = (events.iter())
-        .filter(|event| event.content.scte35.is_none() || event.content.asset_list.is_some())
-        .map(|&event| {
+        .filter(|dated| {
+            dated.event.content.scte35.is_none() || dated.event.content.asset_list.is_some()
+        })
+        .map(|&dated| {
+            let event = dated.event;
             let mut json = serde_json::json!({"id": event.id});
             if let Some(url) = &event.content.asset_list {
                 json["asset_list"] = url.as_str().into();
             }
             // dash.js does not decode `&quot;`, and element content needs no such escape.
-            (event, json.to_string().replace('&', "\\u0026"))
+            (dated, json.to_string().replace('&', "\\u0026"))
         });
     write_event_stream(text, JSON_SCHEME, json_events, origin_us);
 }
@@ -82,7 +98,7 @@ pub(super) fn write_inband_event_streams(text: &mut String, track: &TrackDefinit
 fn write_event_stream<'a>(
     text: &mut String,
     scheme: &str,
-    events: impl Iterator<Item = (&'a Event, String)>,
+    events: impl Iterator<Item = (&'a DatedEvent<'a>, String)>,
     origin_us: i64,
 ) {
     let mut events = events.peekable();
@@ -93,9 +109,16 @@ fn write_event_stream<'a>(
         text,
         "  <EventStream schemeIdUri=\"{scheme}\" timescale=\"1000000\">\n"
     );
-    for (event, content) in events {
+    for (
+        DatedEvent {
+            event, dates_us, ..
+        },
+        content,
+    ) in events
+    {
+        let planned_us = event.end_date_us() - event.date_us;
         let [start_us, end_us] =
-            [event.date_us, event.end_date_us()].map(|date_us| (date_us - origin_us).max(0));
+            [0, planned_us].map(|offset_us| (dates_us.start() + offset_us - origin_us).max(0));
         append!(
             text,
             "   <Event id=\"{}\" presentationTime=\"{start_us}\"",

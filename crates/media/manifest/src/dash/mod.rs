@@ -124,6 +124,7 @@ fn render_periods(
             text: Fragment::new(text + " </Period>\n"),
         });
     }
+    let events = stream.list_dated_events(&Vec::from_iter(stream.definition.media_track_ids()));
     for (index, period) in periods.iter().enumerate() {
         let next = periods.get(index + 1);
         let recovery = next.map_or(recovery, |_| Recovery::None);
@@ -131,7 +132,7 @@ fn render_periods(
         if recovery != Recovery::None {
             forecast::write_expiry_events(&mut text, period);
         }
-        events::write_event_streams(&mut text, stream, &periods, index);
+        events::write_event_streams(&mut text, stream, &events, &periods, index);
         adaptation::write_adaptation_sets(&mut text, stream, period, recovery);
         text.push_str(" </Period>\n");
     }

@@ -188,3 +188,73 @@ fn event_is_in_the_period_that_has_its_date() {
     });
     assert_eq!(Vec::from_iter(times), [["4000000"], ["6000000"]]);
 }
+
+#[test]
+fn delta_that_begins_with_the_first_clear_segment_ends_the_encryption() {
+    let mut fixture = Fixture::new(&["v"], 7200);
+    fixture.put_encrypted_init("v", CBCS);
+    fixture.publish_segments(&["v"], 4);
+    fixture.insert_discontinuity();
+    fixture.put_init("v", "clear");
+    let mut has_skipped_all = false;
+    for _ in 0..12 {
+        fixture.publish_segments(&["v"], 1);
+        let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, true).unwrap();
+        if text.contains("SKIPPED-SEGMENTS=4\n") {
+            has_skipped_all = true;
+            assert!(text.contains("#EXT-X-KEY:METHOD=NONE"), "{text}");
+        }
+    }
+    assert!(has_skipped_all);
+}
+
+#[test]
+fn start_of_a_break_is_listed_and_retained_until_its_end() {
+    for (duration_s, window_s) in [(None, 7200), (Some(2), 7200), (None, 20)] {
+        let mut fixture = Fixture::new(&["v"], window_s);
+        fixture.publish_segments(&["v"], 2);
+        fixture.add_event("break", duration_s, SpliceSignal::Out(1));
+        fixture.publish_segments(&["v"], 40);
+        fixture.add_event("return", None, SpliceSignal::In(1));
+        fixture.publish_segments(&["v"], 4);
+        let listing = fixture.extend_listing(0);
+        let tags = list_tags(
+            &listing,
+            Span::From(140),
+            false,
+            "#EXT-X-DATERANGE:ID=\"break\"",
+        );
+        assert!(
+            matches!(&tags[..], [start, end] if start.contains("-OUT") && end.contains("DURATION=80.000")),
+            "{tags:?}"
+        );
+        assert_eq!(render_mpd(&listing).matches("<Event ").count(), 2);
+        fixture.publish_segments(&["v"], 40);
+        let listing = fixture.extend_listing(0);
+        assert!(list_tags(&listing, Span::From(143), false, "#EXT-X-DATERANGE:").is_empty());
+    }
+}
+
+#[test]
+fn announced_event_keeps_its_program_date_when_the_dates_step_back() {
+    let mut fixture = Fixture::new(&["v"], 7200);
+    fixture.publish_segments(&["v"], 5);
+    let request = EventRequest {
+        id: "goal".into(),
+        program_date_us: Some(fixture.received_at_us + 20_500_000),
+        content: EventContent::default(),
+    };
+    fixture.apply_command(Command::AddEvent {
+        stream: "final".into(),
+        request: request.into(),
+    });
+    fixture.insert_discontinuity();
+    fixture.next_date_us = Some(fixture.received_at_us + 8_100_000);
+    fixture.publish_segments(&["v"], 12);
+    let listing = fixture.extend_listing(0);
+    assert_eq!(
+        list_tags(&listing, Span::From(111), false, "#EXT-X-DATERANGE:").len(),
+        1
+    );
+    assert!(render_mpd(&listing).contains("<Event id=\"1\" presentationTime=\"12400000\""));
+}

@@ -81,6 +81,7 @@ pub(super) fn inherit_publication(
             last,
             is_attached: true,
             is_inherited: true,
+            rotates_keys: false,
         };
         cursors.insert(id, cursor);
     }

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use livetier_timeline::validate_name;
+use livetier_timeline::{Record, validate_name};
 use serde::{Deserialize, Serialize};
 
 use super::{AppendRequest, MAX_APPEND_EVENTS, SourceEvent, StreamSources, append::check_count};
-use crate::{MAX_STREAMS, Outcome, Rejection, Sequencer, events::MAX_EVENTS};
+use crate::{MAX_STREAMS, Outcome, Rejection, RuleVersion, Sequencer, events::MAX_EVENTS};
 
 /// The events of one fragment of an event track. It may be repeated, delayed and reordered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct EventUpload {
     pub arrived_at_us: Option<i64>,
 }
 
-/// The events that wait for the next append of their run, which may be its first. Oldest first.
+/// By [`RuleVersion::V3`], the events that wait for the next append of their run. Oldest first.
 pub(super) type UnassignedEvents = VecDeque<UnassignedEvent>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,9 +31,6 @@ pub(super) struct UnassignedEvent {
     gateway: String,
     run: Option<String>,
     arrived_at_us: i64,
-    /// How long after the media that it covers the upload may have arrived.
-    #[serde(default)]
-    max_delay_us: i64,
     event: SourceEvent,
 }
 
@@ -53,9 +50,12 @@ impl Sequencer {
         &mut self,
         upload: &EventUpload,
         received_at_us: i64,
+        records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
         upload.validate()?;
-        let max_delay_us = 500_000 * i64::from(self.rule_version() >= crate::RuleVersion::V4);
+        if self.rule_version() >= RuleVersion::V4 {
+            return self.put_events(upload, received_at_us, records);
+        }
         let streams = &mut self.sources.streams;
         let stream_count = streams.len() + usize::from(!streams.contains_key(&upload.stream));
         check_count("streams with sources", stream_count, MAX_STREAMS)?;
@@ -67,7 +67,6 @@ impl Sequencer {
             gateway: upload.gateway.clone(),
             run: upload.run.clone(),
             arrived_at_us: received_at_us.saturating_sub(upload.age_us),
-            max_delay_us,
             event: event.clone(),
         }));
         events.drain(..events.len().saturating_sub(MAX_EVENTS));
@@ -82,7 +81,7 @@ impl StreamSources {
         let parts = request.tracks.iter().flat_map(|append| &append.parts);
         let (Some(source), Some(part)) = (
             self.sources.get_mut(&request.source),
-            parts.clone().max_by_key(|part| part.arrived_at_us),
+            parts.max_by_key(|part| part.arrived_at_us),
         ) else {
             return;
         };
@@ -95,11 +94,7 @@ impl StreamSources {
                 }
             };
             // Earlier media may be of the timeline before a jump, or of the previous run.
-            let delay_us = waiting.arrived_at_us.saturating_sub(part.arrived_at_us);
-            let is_covered = (parts.clone())
-                .any(|part| (part.start_us..part.end_us).contains(&waiting.event.announced_us));
-            let is_assigned =
-                is_own && (delay_us <= 0 || (is_covered && delay_us <= waiting.max_delay_us));
+            let is_assigned = is_own && waiting.arrived_at_us <= part.arrived_at_us;
             if is_assigned {
                 source.insert_events(&[SourceEvent {
                     announced_us: waiting.event.announced_us.min(part.start_us),

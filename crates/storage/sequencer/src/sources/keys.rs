@@ -7,6 +7,7 @@ use livetier_timeline::{KeyChange, MediaKey, TrackChange, TrackId};
 use serde::{Deserialize, Serialize};
 
 use super::{SourcePart, TrackAppend, publisher::Publisher};
+use crate::RuleVersion;
 
 /// Limits the `pssh` boxes of a track's key changes within the window, which every cold node loads.
 /// Beyond it, a change has only its key identifier.
@@ -43,6 +44,23 @@ impl RecordedKeys {
 }
 
 impl Publisher<'_, '_> {
+    /// Whether the track, whose newest part is `part`, has marks and keys that change. A `pssh` box in a
+    /// fragment announces that before the first change.
+    pub(super) fn is_rotating_keys(
+        &self,
+        (track, source_track): (TrackId, &str),
+        part: &SourcePart,
+    ) -> bool {
+        let has_rotation = |RecordedKeys(keys): &RecordedKeys| {
+            keys.len() > 1 || keys.values().any(|key| !key.pssh.is_empty())
+        };
+        self.get_grid().rotates_keys(track)
+            || (self.editor.rule_version >= RuleVersion::V4
+                && part.starts_segment
+                && (self.source.tracks.get(source_track))
+                    .is_some_and(|recording| has_rotation(&recording.keys)))
+    }
+
     /// Records the key of segment `msn`, which is about to begin with `part`, if that is a new one.
     pub(super) fn publish_key(
         &mut self,

@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use clock::{ClusterClock, LocalTime, OriginClock};
 pub use event_tracks::EventUpload;
+pub(crate) use events::PublishedSpan;
 pub use events::{MAX_APPEND_EVENTS, SourceEvent};
 use livetier_timeline::{Checksum, InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
@@ -256,6 +257,7 @@ impl Sequencer {
                 if !is_stored {
                     return Ok(Outcome::Unchanged);
                 }
+                self.publish_announced_events(&request.stream, records);
                 self.publish_source(&request.stream, records);
                 Ok(Outcome::Applied)
             }
@@ -269,7 +271,7 @@ impl Sequencer {
             SourceCommand::AddEvents {
                 upload,
                 received_at_us,
-            } => self.record_event_upload(upload, *received_at_us),
+            } => self.record_event_upload(upload, *received_at_us, records),
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
     }

@@ -60,6 +60,9 @@ pub(super) struct Cursor {
     pub is_attached: bool,
     /// `last` came through the parts API, so only its end and its section are known.
     pub is_inherited: bool,
+    /// The encoder changes its key at its marks, so audio segments must begin exactly there.
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub rotates_keys: bool,
 }
 
 /// What the log does with a track's next part.
@@ -349,8 +352,12 @@ impl<'a> Grid<'a> {
         }
         if self.get_kind(track) == TrackKind::Audio {
             let is_marked = part.starts_segment && 2 * elapsed_us >= rules.duration_us.into();
-            return part.start_us.midpoint(part.end_us) >= self.get_boundary(next_msn)
-                || (is_marked && !self.has_video());
+            let time_us = match (self.rotates_keys(track), part.starts_segment) {
+                (false, _) => part.start_us.midpoint(part.end_us),
+                (true, true) => part.start_us + MAX_BOUNDARY_DISTANCE_US,
+                (true, false) => part.start_us - MAX_BOUNDARY_DISTANCE_US,
+            };
+            return time_us >= self.get_boundary(next_msn) || (is_marked && !self.has_video());
         }
         // One number means one media time in all renditions, so the first of them decides.
         if let Some(boundary_us) = self.find_video_boundary(next_msn) {
@@ -377,6 +384,10 @@ impl<'a> Grid<'a> {
             && !self.publication.cursors.iter().any(has_passed)
     }
 
+    pub fn rotates_keys(&self, track: TrackId) -> bool {
+        (self.publication.cursors.get(&track)).is_some_and(|cursor| cursor.rotates_keys)
+    }
+
     /// Whether the source has published video. Otherwise the audio chooses the boundaries.
     pub fn has_video(&self) -> bool {
         let mut tracks = self.publication.cursors.keys();
@@ -391,7 +402,8 @@ impl<'a> Grid<'a> {
         if self.get_kind(track) == TrackKind::Audio {
             let distance_us = (part.duration_us() / 2).min(MAX_BOUNDARY_DISTANCE_US);
             return part.end_us + distance_us >= self.get_boundary(msn + 1)
-                && !self.awaits_video(track, msn + 1);
+                && !self.awaits_video(track, msn + 1)
+                && !self.rotates_keys(track);
         }
         if self.is_continued_after(msn, part) {
             return false;

@@ -171,6 +171,7 @@ impl Publisher<'_, '_> {
         if let Some(recording) = self.source.tracks.get_mut(&source_track) {
             recording.published_until_us = Some(part.last_sample.time_us);
         }
+        let rotates_keys = self.is_rotating_keys((track, &source_track), &part);
         let part_count = count_parts(self.editor.stream(), u64::MAX);
         let publication = self.get_publication_mut();
         publication.part_count = part_count;
@@ -180,6 +181,7 @@ impl Publisher<'_, '_> {
             last: part,
             is_attached: true,
             is_inherited: false,
+            rotates_keys,
         };
         publication.cursors.insert(track, cursor);
         Ok(())

@@ -1,17 +1,21 @@
-//! The cues that one sender has uploaded for one track, and that are not published yet.
+//! The cues of one track, or the events, that one sender has uploaded, and that are not published yet.
 
 use std::{collections::BTreeSet, ops::Range};
 
-use livetier_timeline::{Cue, TrackDefinition};
+use livetier_encoding::is_default;
+use livetier_timeline::{Checksum, Cue, TrackDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::{CueClock, TextExtent, TextUpload};
+use super::{CueClock, TextExtent, TextUpload, progress::Progress, schedule::Slot};
+use crate::sources::SourceEvent;
 
 /// The period of MPEG-2 timestamps: 2^33 ticks of 90 kHz.
 const MPEG2_PERIOD_US: i64 = 95_443_717_689;
-/// An upload that spans more than this is a prepared file. Its cues are never moved in time.
-const MAX_LIVE_SPAN_US: i64 = 30_000_000;
-/// What a pending cue counts for beyond its text.
+/// An upload that spans more than this is a prepared file.
+pub(super) const MAX_LIVE_SPAN_US: i64 = 30_000_000;
+/// A packager may upload text this long after the media that it covers.
+pub(super) const MAX_TRAILING_US: i64 = 500_000;
+/// What a pending cue or event counts for beyond its text.
 const CUE_OVERHEAD_BYTES: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +29,14 @@ pub(super) struct Feed {
     pub coverage: Option<Coverage>,
     /// The time of the latest upload, on the replicated clock.
     pub updated_at_ms: u64,
+    /// Each with its arrival on the cluster clock.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<(i64, SourceEvent)>,
+    /// The stream has published media of the feed's timeline since the feed exists.
+    #[serde(skip_serializing_if = "is_default")]
+    pub was_published: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub progress: Option<Progress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,7 +122,71 @@ impl Feed {
     }
 
     pub fn count_bytes(&self) -> usize {
-        count_cue_bytes(self.cues.iter().map(|pending| &pending.cue)) + self.definitions.len()
+        count_cue_bytes(self.cues.iter().map(|pending| &pending.cue))
+            + count_event_bytes(self.events.iter().map(|(_, event)| event))
+            + self.definitions.len()
+    }
+
+    /// Returns the size of the cues of `upload` that this feed lacks.
+    pub fn count_new_bytes(&self, upload: &TextUpload) -> usize {
+        let pending = self.cues.iter().filter(|old| old.clock == upload.clock);
+        let pending = BTreeSet::from_iter(pending.map(|old| get_identity(&old.cue)));
+        count_cue_bytes((upload.cues.iter()).filter(|cue| !pending.contains(&get_identity(cue))))
+    }
+
+    /// Removes the cues and the events that arrived before `time_us`.
+    pub fn remove_arrivals_before(&mut self, time_us: i64) {
+        self.cues.retain(|pending| pending.arrived_at_us >= time_us);
+        (self.events).retain(|(arrived_at_us, _)| *arrived_at_us >= time_us);
+    }
+}
+
+impl PendingCue {
+    /// Returns what converts the cue's times to decode times, near `segment`.
+    pub fn compute_offset_us(&self, segment: SegmentTimes) -> i64 {
+        self.clock.compute_offset_us(self.cue.start_us, segment)
+    }
+
+    /// Equal for the repetitions of a cue.
+    pub fn compute_hash(&self) -> Checksum {
+        let (start_us, end_us, text, settings) = get_identity(&self.cue);
+        let identity = format!(
+            "{start_us} {end_us} {}\n{text}",
+            settings.unwrap_or_default()
+        );
+        Checksum::compute(identity.as_bytes())
+    }
+}
+
+impl ActiveFeed<'_> {
+    /// Removes and returns the cues that start before the end of `slot`.
+    pub fn extract_due_cues(&mut self, slot: &Slot) -> Vec<PendingCue> {
+        let later_at_us =
+            (self.feed.progress.as_mut()).and_then(|progress| progress.find_later_arrival_us(slot));
+        let is_segmented = self.feed.coverage.is_some();
+        let due = self.feed.cues.extract_if(.., |pending| {
+            let start_us = pending.cue.start_us + pending.compute_offset_us(slot.segment);
+            let is_own = match pending.arrived_at_us.saturating_sub(self.received_at_us) {
+                ..=0 => true,
+                1..=MAX_TRAILING_US => is_segmented && start_us >= slot.segment.decode_time_us,
+                _ => false,
+            };
+            is_own
+                && later_at_us.is_none_or(|time_us| pending.arrived_at_us < time_us)
+                && self.arrivals_us.contains(&pending.arrived_at_us)
+                && start_us < slot.range_us.end
+        });
+        due.collect()
+    }
+
+    /// Returns the first and the last start among the pending cues of prepared files.
+    pub fn find_prepared_starts_us(&self, segment: SegmentTimes) -> Option<Range<i64>> {
+        let cues = (self.feed.cues.iter()).filter(|pending| {
+            pending.is_prepared && self.arrivals_us.contains(&pending.arrived_at_us)
+        });
+        let starts_us =
+            cues.map(|pending| pending.cue.start_us + pending.compute_offset_us(segment));
+        Some(starts_us.clone().min()?..starts_us.max()?)
     }
 }
 
@@ -129,7 +205,7 @@ impl CueClock {
 }
 
 /// The start of a segment on two clocks.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct SegmentTimes {
     pub decode_time_us: i64,
     pub program_date_us: i64,
@@ -152,6 +228,13 @@ pub(super) fn count_cue_bytes<'a>(cues: impl Iterator<Item = &'a Cue>) -> usize 
     cues.map(|cue| cue.count_bytes() + CUE_OVERHEAD_BYTES).sum()
 }
 
+pub(super) fn count_event_bytes<'a>(events: impl Iterator<Item = &'a SourceEvent>) -> usize {
+    let messages = events.map(|event| event.content.scte35.as_ref());
+    (messages
+        .map(|message| message.map_or(0, |message| message.section.len()) + CUE_OVERHEAD_BYTES))
+    .sum()
+}
+
 /// Two cues with the same identity are one, which its sender has repeated.
 pub(super) fn get_identity(cue: &Cue) -> (i64, i64, &str, Option<&str>) {
     (cue.start_us, cue.end_us, &cue.text, cue.settings.as_deref())
@@ -161,4 +244,6 @@ pub(super) fn get_identity(cue: &Cue) -> (i64, i64, &str, Option<&str>) {
 pub(super) struct ActiveFeed<'a> {
     pub feed: &'a mut Feed,
     pub arrivals_us: Range<i64>,
+    /// A cue that arrived later may be of a run that the origins do not know yet.
+    pub received_at_us: i64,
 }

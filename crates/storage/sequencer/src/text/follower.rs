@@ -2,29 +2,35 @@
 
 use bytes::Bytes;
 use livetier_timeline::{
-    Checksum, InitId, Part, Segment, SegmentHeader, Stream, TrackChange, TrackId, TrackKind,
+    Checksum, InitId, Part, Segment, SegmentHeader, Stream, TextFormat, TrackChange, TrackId,
+    TrackKind,
 };
 
 use super::{
     feed::{ActiveFeed, SegmentTimes},
     schedule::{LogTime, Schedule, Slot},
+    v3,
 };
 use crate::{RuleVersion, editor::StreamEditor};
 
 /// Bounds the work of one command for a track that is added to a long stream, and so gets the whole
 /// window. The next command or tick continues.
 const MAX_PARTS_PER_COMMAND: usize = 2048;
-/// By [`RuleVersion::V3`], a track that is added to a running stream gets only this many earlier segments.
-const MAX_V3_EARLIER_SEGMENTS: u64 = 300;
+/// Text follows audio that leads its video by this time and this many target durations. The video has
+/// then been padded, unless its writer declares the gaps.
+const MAX_AUDIO_LEAD_US: i64 = 6_000_000;
+const MAX_AUDIO_LEAD_TARGETS: i64 = 4;
 /// Keeps sums of a direct writer's decode times in range.
 const MAX_DECODE_TIME_US: u64 = 1 << 60;
 
+/// Maps each time to itself. With `MPEGTS:0`, hls.js would place the cues after a discontinuity before it
+/// knows the times of that video.
+const WEBVTT_HEADER: &str = "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.001,MPEGTS:90\n\n";
 /// A section cannot be empty.
 const NO_DEFINITIONS: Bytes = Bytes::from_static(b"\n");
 
 /// Extends one text track.
 pub(super) struct Follower<'a, 'b> {
-    pub rule_version: RuleVersion,
     pub editor: &'b mut StreamEditor<'a>,
     pub track: TrackId,
     pub schedule: &'b mut Schedule,
@@ -44,10 +50,11 @@ impl Follower<'_, '_> {
     /// Publishes the segments before `end_msn`. Without `time`, nothing waits.
     /// Returns whether the track has reached that segment, or the end of the video.
     pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) -> bool {
-        let max_part_count = match self.is_last_command && self.rule_version >= RuleVersion::V4 {
-            true => usize::MAX,
-            false => MAX_PARTS_PER_COMMAND,
-        };
+        let max_part_count =
+            match self.is_last_command && self.editor.rule_version >= RuleVersion::V4 {
+                true => usize::MAX,
+                false => MAX_PARTS_PER_COMMAND,
+            };
         for _ in 0..max_part_count {
             match self.find_next_step(end_msn) {
                 None => return true,
@@ -55,8 +62,14 @@ impl Follower<'_, '_> {
                     (self.editor).emit_change(self.track, TrackChange::SegmentClosed)
                 }
                 Some(Step::Append(slot, header, is_last)) => {
-                    if time.is_some_and(|time| self.schedule.should_wait(&slot, &self.feeds, time))
-                    {
+                    if time.is_some_and(|time| {
+                        self.schedule.should_wait(
+                            &slot,
+                            &self.feeds,
+                            time,
+                            self.editor.rule_version,
+                        )
+                    }) {
                         return false;
                     }
                     self.append_part(&slot, header, is_last);
@@ -70,7 +83,14 @@ impl Follower<'_, '_> {
         let (stream, track) = (self.editor.stream(), self.editor.get_track(self.track));
         let msn = (track.next_position().map(|next| next.msn)).or_else(|| self.find_first_msn())?;
         let open = track.get_open_segment();
-        let reference = match find_reference(stream, msn).filter(|_| msn < end_msn) {
+        let max_lead_us = (self.editor.rule_version >= RuleVersion::V4
+            && !self.is_last_command
+            && end_msn == u64::MAX)
+            .then(|| {
+                MAX_AUDIO_LEAD_US
+                    + MAX_AUDIO_LEAD_TARGETS * stream.definition.target_duration_us() as i64
+            });
+        let reference = match find_reference(stream, msn, max_lead_us).filter(|_| msn < end_msn) {
             Some(reference) => reference,
             // Only a full disk makes the video's open segment expire.
             None if open.is_some() && Some(msn) < find_oldest_msn(stream) => {
@@ -96,7 +116,7 @@ impl Follower<'_, '_> {
             return None;
         }
         let has_next_segment = reference.closed
-            && find_reference(stream, msn + 1)
+            && find_reference(stream, msn + 1, max_lead_us)
                 .is_some_and(|next| fills_part(next, next.duration_us.into()));
         let part_count = (remaining_us + target_us - 1) / target_us;
         let segment = get_segment_times(header);
@@ -105,8 +125,12 @@ impl Follower<'_, '_> {
             segment,
             range_us: start_us..start_us + remaining_us / part_count,
             segment_duration_us: get_segment_duration_us(stream),
-            is_newest: part_count == 1 && !has_next_segment && self.rule_version >= RuleVersion::V4,
-            video_end_us: find_newest_reference(stream).map_or(0, Segment::end_date_us),
+            discontinuity_sequence: header.discontinuity_sequence,
+            is_exclusive: stream.definition.tracks[usize::from(self.track)].get_text_format()
+                == Some(TextFormat::Imsc),
+            is_newest: part_count == 1 && !has_next_segment,
+            video_end_us: find_newest_reference(stream, max_lead_us)
+                .map_or(0, Segment::end_date_us),
         };
         let header = open.is_none().then_some(header);
         Some(Step::Append(
@@ -117,9 +141,9 @@ impl Follower<'_, '_> {
     }
 
     fn find_first_msn(&self) -> Option<u64> {
-        let earliest_msn = match self.rule_version >= RuleVersion::V4 {
+        let earliest_msn = match self.editor.rule_version >= RuleVersion::V4 {
             true => 0,
-            false => (self.editor.get_next_common_msn()).saturating_sub(MAX_V3_EARLIER_SEGMENTS),
+            false => (self.editor.get_next_common_msn()).saturating_sub(v3::MAX_EARLIER_SEGMENTS),
         };
         Some(find_oldest_msn(self.editor.stream())?.max(earliest_msn))
     }
@@ -130,7 +154,11 @@ impl Follower<'_, '_> {
             ..header
         });
         let open = self.editor.get_track(self.track).get_open_segment();
-        let cues = (self.schedule).take_cues(slot, &mut self.feeds, open.map(Segment::cues));
+        let (feeds, segment_cues) = (&mut self.feeds, open.map(Segment::cues));
+        let cues = match self.editor.rule_version >= RuleVersion::V4 {
+            true => self.schedule.take_cues(slot, feeds, segment_cues),
+            false => self.schedule.take_cues_v3(slot, feeds, segment_cues),
+        };
         let part = Part {
             duration_us: (slot.range_us.end - slot.range_us.start) as u32,
             length: 0,
@@ -151,13 +179,31 @@ impl Follower<'_, '_> {
         self.editor.record_segment_time(self.track);
     }
 
-    /// The initialization section of a text track holds its `STYLE` and `REGION` blocks.
+    /// The initialization section of a text track holds its header, and its `STYLE` and `REGION` blocks.
     fn select_definitions(&mut self) -> Option<InitId> {
         let newest = self.editor.get_track(self.track).segments().back();
         let previous = newest.and_then(|segment| segment.header.init);
         let mut texts = self.feeds.iter().map(|active| &active.feed.definitions);
         let text = texts.find(|text| !text.is_empty());
-        let bytes = text.map(|text| Bytes::copy_from_slice(text.as_bytes()));
+        let bytes = match self.editor.rule_version >= RuleVersion::V4 {
+            true => {
+                let section =
+                    previous.and_then(|id| self.editor.get_track(self.track).get_init(id));
+                let blocks = text
+                    .map(String::as_bytes)
+                    .or(section.map(|bytes| &**bytes))
+                    .unwrap_or_default();
+                let blocks = blocks
+                    .strip_prefix(WEBVTT_HEADER.as_bytes())
+                    .unwrap_or(blocks);
+                Some(
+                    [WEBVTT_HEADER.as_bytes(), blocks.trim_ascii_start()]
+                        .concat()
+                        .into(),
+                )
+            }
+            false => text.map(|text| Bytes::copy_from_slice(text.as_bytes())),
+        };
         (bytes.and_then(|bytes| self.editor.add_init(self.track, bytes).ok()))
             .or(previous)
             .or_else(|| self.editor.add_init(self.track, NO_DEFINITIONS).ok())
@@ -165,16 +211,28 @@ impl Follower<'_, '_> {
 }
 
 /// Returns the segment whose times segment `msn` of a text track has: the longest of the video, or
-/// else of the audio. `None` while the video may still begin it.
-pub(super) fn find_reference(stream: &Stream, msn: u64) -> Option<&Segment> {
-    let (mut best, mut awaits_video, mut has_later_segment) = (None, false, false);
+/// else of the audio. `None` while the video may still begin it. That ends once any track has a later
+/// segment, which for audio must start `max_lead_us` later.
+pub(super) fn find_reference(
+    stream: &Stream,
+    msn: u64,
+    max_lead_us: Option<i64>,
+) -> Option<&Segment> {
+    let (mut best, mut awaits_video, mut later_date_us) = (None, false, None);
     for (track, definition) in stream.tracks.iter().zip(&stream.definition.tracks) {
         let is_video = match definition.kind {
             TrackKind::Text => continue,
             kind => kind == TrackKind::Video,
         };
         let newest = track.segments().back();
-        has_later_segment |= newest.is_some_and(|newest| newest.header.msn > msn);
+        let later = newest.filter(|newest| newest.header.msn > msn);
+        later_date_us = later_date_us.max(later.map(|later| {
+            if is_video {
+                i64::MAX
+            } else {
+                later.header.date_us
+            }
+        }));
         match track.get_segment(msn) {
             Some(segment) => {
                 let rank = (
@@ -191,13 +249,17 @@ pub(super) fn find_reference(stream: &Stream, msn: u64) -> Option<&Segment> {
         }
     }
     let ((has_media, is_video, ..), segment) = best?;
+    let has_later_segment = later_date_us.is_some_and(|date_us| {
+        max_lead_us.is_none_or(|lead_us| date_us >= segment.header.date_us + lead_us)
+    });
     ((has_media && is_video) || !awaits_video || has_later_segment).then_some(segment)
 }
 
-fn find_newest_reference(stream: &Stream) -> Option<&Segment> {
+fn find_newest_reference(stream: &Stream, max_lead_us: Option<i64>) -> Option<&Segment> {
     let tracks = (stream.definition.media_track_ids()).map(|id| &stream.tracks[usize::from(id)]);
     let msns = tracks.filter_map(|track| Some(track.segments().back()?.header.msn));
-    (msns.filter_map(|msn| find_reference(stream, msn))).max_by_key(|segment| segment.header.msn)
+    (msns.filter_map(|msn| find_reference(stream, msn, max_lead_us)))
+        .max_by_key(|segment| segment.header.msn)
 }
 
 /// Returns the header of the text segment that follows `reference`. It always has a decode time.

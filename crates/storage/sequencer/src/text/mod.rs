@@ -1,19 +1,25 @@
-//! Subtitles in the log.
+//! Subtitles and event tracks in the log.
 //!
-//! Uploaded cues wait in the [`Feed`] of their sender. After each command, every text track follows the
+//! Uploaded cues and events wait in the [`Feed`] of their sender. After each command, every text track follows the
 //! video as far as its [`Schedule`] allows. No rule for audio or video, and no plan, reads any of this
 //! state, so subtitles cannot delay the media or cause a switch. See `journal/subtitles.md`.
 
+mod event_feeds;
 mod feed;
 mod follower;
+mod ownership;
+mod placement;
+mod progress;
+mod retention;
 mod schedule;
 mod upload;
+mod v3;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use livetier_timeline::{
-    MAX_NAME_LENGTH, Record, Stream, StreamDefinition, TrackDefinition, TrackId,
+    Epoch, MAX_NAME_LENGTH, Record, Stream, StreamDefinition, TrackDefinition, TrackId,
 };
 use serde::{Deserialize, Serialize};
 pub use upload::{CueClock, TextExtent, TextSender, TextUpload};
@@ -23,24 +29,18 @@ use self::{
     follower::{
         Follower, create_header, find_reference, get_segment_duration_us, get_segment_times,
     },
-    schedule::{LogTime, MAX_DELAY_US, Schedule},
+    ownership::{NO_OWNER, Owner, Timelines},
+    progress::Progress,
+    schedule::{LogTime, Schedule},
 };
 use crate::{
-    Command, Conflict, MAX_STREAMS, Outcome, Rejection, RuleVersion, Sequencer,
+    Command, Conflict, Outcome, Rejection, RuleVersion, Sequencer,
     editor::StreamEditor,
-    parts::validate_size,
-    sources::{Source, SourceCommand},
+    sources::{PublishedSpan, Source, SourceCommand},
 };
 
-/// Limits the unpublished cues of one sender and track, and of one stream.
-const MAX_FEED_BYTES: usize = 4 << 20;
-const MAX_STREAM_BYTES: usize = 32 << 20;
-/// Beyond this many feeds of one stream, the least recently updated is dropped.
-const MAX_FEEDS: usize = 256;
-/// A standby's cues are kept for this long on the cluster clock, unless they are a prepared file.
-const STANDBY_RETENTION_US: i64 = 300_000_000;
-/// A feed that is not being published is dropped after this time without an upload.
-const FEED_RETENTION_MS: u64 = 86_400_000;
+/// An upload whose cues are all later than this is refused.
+const MAX_DELAY_US: i64 = 30_000_000;
 
 /// The subtitles of all stream names. Cues can precede their stream.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,11 +49,16 @@ pub(crate) struct TextTable(BTreeMap<String, StreamText>);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct StreamText {
-    /// By their timeline, and by the name that their sender gives the track.
-    feeds: BTreeMap<(FeedTimeline, String), Feed>,
+    feeds: BTreeMap<FeedKey, Feed>,
     /// For each text track, the owner of its newest part.
     tracks: BTreeMap<TrackId, (Owner, Schedule)>,
+    /// What the stream has recently published of its sources, oldest first.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    spans: VecDeque<PublishedSpan>,
 }
+
+/// A timeline, and the name that the sender gives the track. That of the feed of events is empty.
+type FeedKey = (FeedTimeline, String);
 
 /// The media with which a feed's cues are published.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,29 +71,15 @@ enum FeedTimeline {
     Gateway(String),
 }
 
-/// Who writes a stream's audio and video.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Owner {
-    term: u64,
-    source: Option<String>,
-}
-
-/// Precedes the first owner of a text track. No sender's cues belong to the segments of earlier owners.
-const NO_OWNER: Owner = Owner {
-    term: u64::MAX,
-    source: None,
-};
-
-/// For each timeline that belongs to an owner, the arrivals that do.
-type Timelines = BTreeMap<FeedTimeline, Range<i64>>;
-
 impl TextTable {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
 
-    pub(crate) fn remove_stream(&mut self, name: &str) {
-        self.0.remove(name);
+impl StreamText {
+    fn is_empty(&self) -> bool {
+        self.feeds.is_empty() && self.tracks.is_empty() && self.spans.is_empty()
     }
 }
 
@@ -126,13 +117,23 @@ impl Sequencer {
             CueClock::Media | CueClock::Mpeg2 => timeline,
         };
         let key = (timeline, upload.track.name.clone());
-        self.check_text_capacity(upload, &key)?;
+        let is_v3 = self.rule_version() < RuleVersion::V4;
+        self.check_text_stream_count(&upload.stream)?;
+        if is_v3 {
+            self.check_text_capacity_v3(upload, &key)?;
+        } else if !upload.cues.is_empty() {
+            self.check_run_not_excluded(&upload.stream, &key.0)?;
+        }
         let mut arrival = Arrival {
             at_us: received_at_us.saturating_sub(upload.age_us),
             clock_ms: self.clock_ms,
             segment_duration_us: 2_000_000,
             segment_start_us: None,
         };
+        let feed = (self.text.0.get(&upload.stream)).and_then(|text| text.feeds.get(&key));
+        let progress =
+            Progress::advance(feed.and_then(|feed| feed.progress), upload, arrival.at_us)
+                .filter(|_| !is_v3 && !upload.is_direct());
         if let Some(stream) = self
             .timeline
             .find_stream(&upload.stream)
@@ -140,37 +141,53 @@ impl Sequencer {
         {
             check_format(&stream.definition, &upload.track)?;
             arrival.segment_duration_us = get_segment_duration_us(stream);
-            arrival.segment_start_us = self.check_text_times(stream, upload, &key.0)?;
+            arrival.segment_start_us = match self.check_text_times(stream, upload, &key.0) {
+                Err(_) if progress.is_some_and(|progress| progress.has_stepped_back()) => None,
+                result => result?,
+            };
+        }
+        if !is_v3 {
+            let added_bytes = feed.map_or_else(
+                || count_cue_bytes(upload.cues.iter()),
+                |feed| feed.count_new_bytes(upload),
+            );
+            self.reserve_feed_capacity(&upload.stream, &key, added_bytes)?;
         }
         let feeds = &mut self.text.0.entry(upload.stream.clone()).or_default().feeds;
-        feeds.entry(key).or_default().insert_upload(upload, arrival);
-        if feeds.len() > MAX_FEEDS
-            && let Some((oldest, _)) = feeds.iter().min_by_key(|(_, feed)| feed.updated_at_ms)
-        {
-            feeds.remove(&oldest.clone());
+        let feed = feeds.entry(key.clone()).or_default();
+        feed.insert_upload(upload, arrival);
+        feed.progress = progress;
+        match is_v3 {
+            true => self.evict_feed_v3(&upload.stream),
+            false => self.remove_passed_uploads(&upload.stream, &key),
         }
         Ok(Outcome::Applied)
     }
 
     /// Lets the text tracks follow what `command` has changed.
     pub(crate) fn follow_command(&mut self, command: &Command, records: &mut Vec<Record>) {
+        let is_v3 = self.rule_version() < RuleVersion::V4;
         let name = match command {
             Command::PutText { upload, .. } => Some(upload.stream.as_str()),
             Command::Source(command) => match &**command {
                 SourceCommand::Append { request, .. } => Some(request.stream.as_str()),
                 SourceCommand::Plan(plan) => Some(plan.stream.as_str()),
-                SourceCommand::AdvanceClock { .. } if self.rule_version() >= RuleVersion::V4 => {
+                _ if is_v3 => None,
+                SourceCommand::AddEvents { upload, .. } => Some(upload.stream.as_str()),
+                SourceCommand::AdvanceClock { .. } => {
                     for name in Vec::from_iter(self.text.0.keys().cloned()) {
                         self.publish_text(&name, true, records);
                     }
                     None
                 }
-                _ => None,
             },
             Command::Tick { .. } => {
                 for name in Vec::from_iter(self.text.0.keys().cloned()) {
                     self.publish_text(&name, true, records);
-                    self.expire_feeds(&name);
+                    match is_v3 {
+                        true => self.expire_feeds_v3(&name),
+                        false => self.expire_feeds(&name),
+                    }
                 }
                 None
             }
@@ -190,34 +207,80 @@ impl Sequencer {
         else {
             return;
         };
-        if !self.text.0.contains_key(name) && stream.definition.text_track_ids().next().is_none() {
+        let (epoch, is_v4) = (stream.epoch, self.rule_version() >= RuleVersion::V4);
+        let span = is_v4.then(|| self.find_published_span(epoch)).flatten();
+        let has_tracks = stream.definition.text_track_ids().next().is_some();
+        if let Some(span) = span {
+            (self.text.0.entry(name.into()).or_default()).record_span(span);
+        }
+        if !has_tracks && (self.text.0.get(name)).is_none_or(|text| text.feeds.is_empty()) {
             return;
         }
-        let (epoch, owner) = (stream.epoch, self.get_owner(stream));
+        let owner = self.get_owner(stream);
         let mut text = self.text.0.remove(name).unwrap_or_default();
+        if is_v4 {
+            self.claim_feeds(name, &owner, &mut text);
+            self.publish_events((name, epoch), &mut text, !may_wait, records);
+        }
         let timelines = self.list_timelines(name, &owner, &text);
         (self.edit_epoch(epoch, records)).describe_text_tracks(&text, &timelines);
+        self.extend_text_tracks((name, epoch), &mut text, &owner, may_wait, records);
+        self.text.0.insert(name.into(), text);
+    }
+
+    fn extend_text_tracks(
+        &mut self,
+        (name, epoch): (&str, Epoch),
+        text: &mut StreamText,
+        owner: &Owner,
+        may_wait: bool,
+        records: &mut Vec<Record>,
+    ) {
+        let rule_version = self.rule_version();
         let definition = self.edit_epoch(epoch, records).stream().definition.clone();
         let time = may_wait.then(|| LogTime {
             now_us: self.get_cluster_time_us(),
             is_exact: owner.source.is_some(),
         });
         for track in definition.text_track_ids() {
-            let (previous, mut schedule) =
+            let (mut previous, mut schedule) =
                 (text.tracks.remove(&track)).unwrap_or_else(|| (NO_OWNER, Schedule::default()));
-            let mut follow_video =
-                |sequencer: &mut Self, schedule: &mut Schedule, owner: &Owner, end_msn, time| {
-                    let timelines = sequencer.list_timelines(name, owner, &text);
-                    let mut follower = Follower {
-                        rule_version: sequencer.rule_version(),
-                        editor: &mut sequencer.edit_epoch(epoch, records),
-                        track,
-                        schedule,
-                        feeds: select_feeds(&mut text, &definition, track, &timelines),
-                        is_last_command: !may_wait,
-                    };
-                    follower.publish_parts(end_msn, time)
+            // A source that is selected again, as after a hole, keeps its timeline.
+            if rule_version >= RuleVersion::V4
+                && owner.source.is_some()
+                && previous.source == owner.source
+                && previous.term != owner.term
+            {
+                let create_key = |term| {
+                    (
+                        FeedTimeline::Term(term),
+                        definition.tracks[usize::from(track)].name.clone(),
+                    )
                 };
+                if let Some(feed) = text.feeds.remove(&create_key(previous.term)) {
+                    text.feeds.insert(create_key(owner.term), feed);
+                }
+                previous.term = owner.term;
+            }
+            let mut follow_video = |sequencer: &mut Self,
+                                    schedule: &mut Schedule,
+                                    owner: &Owner,
+                                    end_msn,
+                                    time: Option<LogTime>| {
+                let timelines = sequencer.list_timelines(name, owner, text);
+                // Without `time`, the next source is known, or the stream ends.
+                let received_at_us = (owner.source.as_ref().filter(|_| time.is_some()))
+                    .and_then(|id| sequencer.get_source(name, id))
+                    .map_or(i64::MAX, Source::get_newest_arrival_us);
+                let mut follower = Follower {
+                    editor: &mut sequencer.edit_epoch(epoch, records),
+                    track,
+                    schedule,
+                    feeds: select_feeds(text, &definition, track, &timelines, received_at_us),
+                    is_last_command: !may_wait,
+                };
+                follower.publish_parts(end_msn, time)
+            };
             if previous.term != owner.term {
                 let end_msn = self.streams[&epoch].lease.first_msn.unwrap_or(0);
                 if !follow_video(self, &mut schedule, &previous, end_msn, None) {
@@ -225,88 +288,12 @@ impl Sequencer {
                     continue;
                 }
                 schedule.reset_timeline();
-            } else if previous != owner {
-                schedule.change_sender();
+            } else if previous != *owner {
+                schedule.change_sender(rule_version);
             }
-            follow_video(self, &mut schedule, &owner, u64::MAX, time);
+            follow_video(self, &mut schedule, owner, u64::MAX, time);
             text.tracks.insert(track, (owner.clone(), schedule));
         }
-        self.text.0.insert(name.into(), text);
-    }
-
-    fn get_owner(&self, stream: &Stream) -> Owner {
-        let lease = &self.streams[&stream.epoch].lease;
-        let source = (lease.writer.as_deref()).and_then(|writer| writer.strip_prefix("run="));
-        Owner {
-            term: lease.writer_term,
-            source: source.map(String::from),
-        }
-    }
-
-    fn list_timelines(&self, name: &str, owner: &Owner, text: &StreamText) -> Timelines {
-        let timelines = text.feeds.keys().filter_map(|(timeline, _)| {
-            Some((timeline.clone(), self.find_arrivals(name, owner, timeline)?))
-        });
-        timelines.collect()
-    }
-
-    /// Returns the arrivals on `timeline` that belong to `owner`, if any do.
-    fn find_arrivals(
-        &self,
-        name: &str,
-        owner: &Owner,
-        timeline: &FeedTimeline,
-    ) -> Option<Range<i64>> {
-        let is_owned = match timeline {
-            FeedTimeline::Dates => true,
-            FeedTimeline::Term(term) => *term == owner.term,
-            FeedTimeline::Run(run) => {
-                let id = owner.source.as_ref()?;
-                match self.get_source(name, id) {
-                    Some(source) => source.belongs_to_run(id, run),
-                    None => Source::default().belongs_to_run(id, run),
-                }
-            }
-            FeedTimeline::Gateway(gateway) => {
-                let source = self.get_source(name, owner.source.as_ref()?)?;
-                let later_starts_us = (self.list_sources(name))
-                    .filter(|(_, other)| other.started_at_us > source.started_at_us)
-                    .filter(|(_, other)| other.gateways.contains(gateway))
-                    .map(|(_, other)| other.started_at_us);
-                let arrivals_us = source.started_at_us..later_starts_us.min().unwrap_or(i64::MAX);
-                return source.gateways.contains(gateway).then_some(arrivals_us);
-            }
-        };
-        is_owned.then_some(i64::MIN..i64::MAX)
-    }
-
-    fn check_text_capacity(
-        &self,
-        upload: &TextUpload,
-        key: &(FeedTimeline, String),
-    ) -> Result<(), Rejection> {
-        let text = self.text.0.get(&upload.stream);
-        let name_count = self.text.0.len() + usize::from(text.is_none());
-        validate_size(
-            "the number of streams with subtitles",
-            name_count as u64,
-            2 * MAX_STREAMS as u64,
-        )?;
-        let feeds = || text.into_iter().flat_map(|text| &text.feeds);
-        let added_bytes = count_cue_bytes(upload.cues.iter()).max(1);
-        let own_feeds = feeds().filter(|(other, _)| *other == key);
-        let own_bytes: usize = own_feeds.map(|(_, feed)| feed.count_bytes()).sum();
-        let total_bytes: usize = feeds().map(|(_, feed)| feed.count_bytes()).sum();
-        validate_size(
-            "the size in bytes of the track's unpublished cues",
-            (own_bytes + added_bytes) as u64,
-            MAX_FEED_BYTES as u64,
-        )?;
-        validate_size(
-            "the size in bytes of the stream's unpublished cues",
-            (total_bytes + added_bytes) as u64,
-            MAX_STREAM_BYTES as u64,
-        )
     }
 
     /// Refuses cues that the stream has passed by far. Returns the decode time of the newest complete
@@ -328,7 +315,7 @@ impl Sequencer {
                 self.find_arrivals(&stream.name, &self.get_owner(stream), timeline)
                     .is_some()
             })
-            .and_then(|msn| find_reference(stream, msn));
+            .and_then(|msn| find_reference(stream, msn, None));
         let Some(segment) =
             reference.map(|segment| get_segment_times(create_header(stream, segment)))
         else {
@@ -353,38 +340,6 @@ impl Sequencer {
         }
         Ok(Some(segment.decode_time_us))
     }
-
-    fn expire_feeds(&mut self, name: &str) {
-        let Some(mut text) = self.text.0.remove(name) else {
-            return;
-        };
-        let owner = self
-            .timeline
-            .find_stream(name)
-            .map(|stream| self.get_owner(stream));
-        let timelines = (owner.as_ref()).map(|owner| self.list_timelines(name, owner, &text));
-        let oldest_us = self.get_cluster_time_us() - STANDBY_RETENTION_US;
-        text.feeds.retain(|(timeline, _), feed| {
-            let arrivals_us = timelines
-                .as_ref()
-                .and_then(|timelines| timelines.get(timeline));
-            feed.cues.retain(|pending| {
-                arrivals_us.is_some_and(|range_us| range_us.contains(&pending.arrived_at_us))
-                    || pending.arrived_at_us >= oldest_us
-                    || (pending.is_prepared && matches!(timeline, FeedTimeline::Run(_)))
-            });
-            let retention_ms = match feed.cues.is_empty() {
-                true => STANDBY_RETENTION_US as u64 / 1000,
-                false => FEED_RETENTION_MS,
-            };
-            arrivals_us.is_some()
-                || (!matches!(timeline, FeedTimeline::Term(_))
-                    && self.clock_ms - feed.updated_at_ms <= retention_ms)
-        });
-        if !text.feeds.is_empty() || !text.tracks.is_empty() {
-            self.text.0.insert(name.into(), text);
-        }
-    }
 }
 
 impl StreamEditor<'_> {
@@ -400,8 +355,9 @@ impl StreamEditor<'_> {
 
     /// Adds the tracks that the published run has, and updates what it states about them.
     fn describe_text_tracks(&mut self, text: &StreamText, timelines: &Timelines) {
-        let feeds = text.feeds.iter().filter(|((timeline, _), _)| {
-            matches!(timeline, FeedTimeline::Run(_) | FeedTimeline::Gateway(_))
+        let feeds = text.feeds.iter().filter(|((timeline, name), _)| {
+            !name.is_empty()
+                && matches!(timeline, FeedTimeline::Run(_) | FeedTimeline::Gateway(_))
                 && timelines.contains_key(timeline)
         });
         // One feed describes each track, so that no two descriptions alternate.
@@ -458,6 +414,7 @@ fn select_feeds<'a>(
     definition: &StreamDefinition,
     track: TrackId,
     timelines: &Timelines,
+    received_at_us: i64,
 ) -> Vec<ActiveFeed<'a>> {
     let track = &definition.tracks[usize::from(track)];
     let feeds = text
@@ -467,7 +424,12 @@ fn select_feeds<'a>(
             let arrivals_us = timelines.get(timeline)?.clone();
             let is_match = resolve_name(definition, name) == track.name
                 && feed.description.get_text_format() == track.get_text_format();
-            is_match.then_some(ActiveFeed { feed, arrivals_us })
+            let is_unnamed = matches!(timeline, FeedTimeline::Gateway(_));
+            is_match.then_some(ActiveFeed {
+                feed,
+                arrivals_us,
+                received_at_us: if is_unnamed { received_at_us } else { i64::MAX },
+            })
         });
     feeds.collect()
 }

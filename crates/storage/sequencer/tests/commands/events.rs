@@ -130,6 +130,6 @@ fn rejection_names_the_invalid_field() {
         assert!(error.to_string().contains(expected), "{error}");
     }
     let mut results =
-        (0..=1024).map(|id| fixture.add_event(&id.to_string(), None, create_content(1)));
-    assert_eq!(results.position(|result| result.is_err()), Some(1024));
+        (0..=4096).map(|id| fixture.add_event(&id.to_string(), None, create_content(1)));
+    assert_eq!(results.position(|result| result.is_err()), Some(4096));
 }

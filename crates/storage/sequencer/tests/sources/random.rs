@@ -24,7 +24,7 @@ const SOURCES: [&str; 3] = ["A", "B", "C"];
 const TRACKS: [&str; 3] = ["v0", "v1", "a0"];
 
 /// Runs `check` for each seed below `SOURCE_SEEDS`, or only for `SOURCE_SEED`.
-fn check_seeds(check: impl Fn(&mut TestRng) + RefUnwindSafe) {
+pub fn check_seeds(check: impl Fn(&mut TestRng) + RefUnwindSafe) {
     let read_number = |name| Some(std::env::var(name).ok()?.parse::<u64>().unwrap());
     let seeds = read_number("SOURCE_SEED")
         .map_or(0..read_number("SOURCE_SEEDS").unwrap_or(100), |seed| {

@@ -79,6 +79,23 @@ fn each_segment_has_the_key_of_its_first_part_and_old_keys_expire() {
 }
 
 #[test]
+fn audio_segment_begins_with_its_new_key() {
+    // The last part of each of the encoder's segments lasts 80 ms.
+    let encoder = create_encoder("a", "first", 0..20_000).edit_tracks("a", |track| {
+        (track.has_marks, track.fragment_us) = (true, 320_000)
+    });
+    let mut fixture = Fixture::new(&[encoder]);
+    fixture.append_editor = Some(add_key);
+    fixture.run_until(21 * SECOND);
+    let segments = fixture.get_track("a0").segments().iter();
+    let starts_us = segments.map(|segment| segment.header.decode_time_us.unwrap() as i64);
+    assert_eq!(
+        Vec::from_iter(starts_us),
+        Vec::from_iter((0..10).map(|index| 2 * index * SECOND))
+    );
+}
+
+#[test]
 fn event_is_published_once_whichever_encoders_and_tracks_announce_it() {
     let mut fixture = create_takeover(add_event);
     fixture.run_until(45 * SECOND);

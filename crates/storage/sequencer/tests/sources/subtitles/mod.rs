@@ -1,5 +1,10 @@
 //! Text tracks beside the runs of encoders.
 
+mod delays;
+mod events;
+mod random;
+mod runs;
+
 use livetier_sequencer::{
     Command, Outcome, PartUpload, Rejection, RuleVersion, Sequencer,
     sources::{AppendRequest, SourceCommand},
@@ -121,6 +126,24 @@ fn describe_cues(fixture: &Fixture) -> String {
         words.join(" ")
     });
     Vec::from_iter(periods).join(" | ")
+}
+
+/// Returns a direct writer's segment of 2 s.
+fn create_whole_segment(msn: u64) -> PartUpload {
+    PartUpload {
+        position: Position { msn, part: 0 },
+        part: Part {
+            duration_us: 2_000_000,
+            length: 1,
+            checksum: Checksum([0; 16]),
+            independent: true,
+            last: true,
+        },
+        writer: String::new(),
+        date_us: None,
+        decode_time_us: Some(msn * 2_000_000),
+        received_at_us: ORIGIN_US,
+    }
 }
 
 fn create_whole_segment_encoder(times_ms: std::ops::Range<i64>) -> (Encoder, Fixture) {
@@ -397,20 +420,7 @@ fn renewal_of_the_log_time_does_not_end_the_wait_beside_a_direct_writer() {
             .into(),
         )
     };
-    let part = PartUpload {
-        position: Position::default(),
-        part: Part {
-            duration_us: 2_000_000,
-            length: 1,
-            checksum: Checksum([0; 16]),
-            independent: true,
-            last: true,
-        },
-        writer: writer.clone(),
-        date_us: None,
-        decode_time_us: Some(0),
-        received_at_us: ORIGIN_US,
-    };
+    let part = create_whole_segment(0);
     for command in [
         advance_clock(ORIGIN_US),
         Command::CreateStream {

@@ -1,0 +1,232 @@
+//! The SCTE-35 messages of event tracks.
+
+use livetier_sequencer::{
+    parse_scte35,
+    sources::{EventUpload, SourceEvent},
+};
+use livetier_timeline::SpliceSignal;
+
+use super::*;
+
+const START: u8 = 0x30;
+const END: u8 = 0x31;
+const IDENTIFICATION: u8 = 0x01;
+/// Stands for the cancellation flag.
+const CANCELLATION: u8 = 0xff;
+
+/// Returns a `time_signal`. Each descriptor has its identifier, its type and its duration in seconds.
+pub fn create_event(times_ms: (i64, i64), descriptors: &[(u32, u8, u64)]) -> SourceEvent {
+    let descriptors = descriptors.iter().flat_map(|&(id, kind, duration_s)| {
+        let ticks = &(duration_s * 90_000).to_be_bytes()[3..];
+        let fields = match (kind, duration_s) {
+            (CANCELLATION, _) => vec![0xff],
+            (_, 0) => vec![0x7f, 0xbf, 0, 0, kind, 0, 0],
+            _ => [&[0x7f, 0xff], ticks, &[0, 0, kind, 0, 0]].concat(),
+        };
+        [
+            &[2, 8 + fields.len() as u8][..],
+            b"CUEI",
+            &id.to_be_bytes(),
+            &fields,
+        ]
+        .concat()
+    });
+    let descriptors = Vec::from_iter(descriptors);
+    let length = descriptors.len() as u8;
+    let header = [
+        0xfc,
+        0x30,
+        18 + length,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0xff,
+        0xf0,
+        1,
+        6,
+        0x7f,
+        0,
+        length,
+    ];
+    let mut section = [&header[..], &descriptors].concat();
+    let crc = section.iter().fold(u32::MAX, |crc, &byte| {
+        (0..8).fold(crc ^ u32::from(byte) << 24, |crc, _| {
+            crc << 1 ^ ((crc >> 31) * 0x04c1_1db7)
+        })
+    });
+    section.extend(crc.to_be_bytes());
+    SourceEvent {
+        announced_us: times_ms.0 * 1000,
+        time_us: times_ms.1 * 1000,
+        content: parse_scte35(section.into()).unwrap().unwrap(),
+    }
+}
+
+pub fn send_events(fixture: &mut Fixture, upload: EventUpload) -> Result<Outcome, Rejection> {
+    let received_at_us = ORIGIN_US + fixture.time_us;
+    fixture.apply_source_command(SourceCommand::AddEvents {
+        upload,
+        received_at_us,
+    })
+}
+
+pub fn create_event_upload(run: &str, events: Vec<SourceEvent>) -> EventUpload {
+    EventUpload {
+        stream: STREAM.into(),
+        gateway: "g1".into(),
+        run: Some(run.into()),
+        events,
+        age_us: 0,
+        arrived_at_us: None,
+    }
+}
+
+/// Run `A` sends each event at its time in milliseconds. Describes the events by their signal, their
+/// second in the stream, and the number of the start that they end.
+fn run_with_events(encoders: &[Encoder], events: Vec<(i64, SourceEvent)>) -> String {
+    let mut fixture = Fixture::new(encoders);
+    for (time_ms, event) in events {
+        fixture.run_until(time_ms * 1000);
+        send_events(&mut fixture, create_event_upload("A", vec![event])).unwrap();
+    }
+    fixture.run_until(30 * SECOND);
+    fixture.apply_request(Command::EndStream {
+        stream: STREAM.into(),
+    });
+    let first_date_us = fixture.get_track("v0").segments()[0].header.date_us;
+    let events = fixture.get_stream().events.iter().map(|listed| {
+        let event = &listed.event;
+        let signal = match event.content.get_signal() {
+            _ if event.is_cancellation() => "Cancel".into(),
+            signal => format!("{:?}", signal.unwrap()),
+        };
+        let start = (event.break_start.as_ref())
+            .map_or(String::new(), |start| format!("#{}", start.number));
+        format!(
+            "{signal}@{}{start}",
+            (event.date_us - first_date_us + SECOND / 2) / SECOND
+        )
+    });
+    Vec::from_iter(events).join(" ")
+}
+
+#[test]
+fn event_is_signalled_before_during_and_after_the_media_of_its_run() {
+    let encoder = create_encoder("A", "g1", 2000..28_000);
+    let with_hole =
+        (encoder.clone()).edit_tracks("", |track| track.holes.push(8 * SECOND..20 * SECOND));
+    let (stopped, successor) = (
+        create_encoder("A", "g1", 2000..14_000),
+        create_encoder("B", "g1", 15_000..28_000),
+    );
+    for (encoders, end_ms) in [
+        (vec![with_hole], 14_000),
+        (vec![stopped.clone()], 14_100),
+        (vec![stopped.clone()], 25_000),
+        (vec![stopped, successor], 20_000),
+    ] {
+        let events = vec![
+            (0, create_event((0, 5000), &[(7, START, 0)])),
+            (end_ms, create_event((10_000, 11_000), &[(7, END, 0)])),
+        ];
+        assert_eq!(
+            run_with_events(&encoders, events),
+            "Out(7)@5 In(7)@11#1",
+            "{end_ms}"
+        );
+    }
+}
+
+#[test]
+fn every_descriptor_of_a_message_starts_or_ends_its_break_once() {
+    let messages = [
+        (2000, &[(1, 0x22, 0), (2, 0x34, 0)][..]),
+        (6000, &[(2, 0x35, 0), (1, 0x23, 0)]),
+        (10_000, &[(10, START, 0)]),
+        (14_000, &[(10, END, 0), (11, START, 0)]),
+        (18_000, &[(11, END, 0)]),
+    ];
+    let events = messages.iter().flat_map(|&(time_ms, descriptors)| {
+        [0, 100].map(|delay_ms| {
+            (
+                time_ms + delay_ms,
+                create_event((time_ms, time_ms + 1000), descriptors),
+            )
+        })
+    });
+    assert_eq!(
+        run_with_events(&[create_encoder("A", "g1", 0..28_000)], events.collect()),
+        "Out(1)@3 Out(2)@3 In(1)@7#1 In(2)@7#2 Out(10)@11 In(10)@15#5 Out(11)@15 In(11)@19#7"
+    );
+}
+
+#[test]
+fn announced_break_can_be_cancelled_moved_or_corrected() {
+    for (time_ms, descriptor, expected) in [
+        (4000, (1, CANCELLATION, 0), "Out(1)@20 Cancel@4#1"),
+        (25_000, (1, START, 30), "Out(1)@20 Cancel@20#1 Out(1)@25"),
+        (20_000, (1, START, 15), "Out(1)@20 Cancel@20#1 Out(1)@20"),
+        (20_000, (1, START, 30), "Out(1)@20"),
+        (60_000, (1, START, 30), "Out(1)@20 Out(1)@60"),
+    ] {
+        let (first, second) = (
+            create_event((2000, 20_000), &[(1, START, 30)]),
+            create_event((4000, time_ms), &[descriptor]),
+        );
+        let events = vec![
+            (2000, first.clone()),
+            (4000, second.clone()),
+            (4100, first),
+            (4200, second),
+        ];
+        assert_eq!(
+            run_with_events(&[create_encoder("A", "g1", 0..28_000)], events),
+            expected
+        );
+    }
+}
+
+#[test]
+fn other_messages_are_refused_at_their_limit_and_leave_room_for_breaks() {
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..8000)]);
+    fixture.run_until(4 * SECOND);
+    let mut send_event = |id, kind| {
+        let event = create_event((4000, 5000), &[(id, kind, 0)]);
+        send_events(&mut fixture, create_event_upload("A", vec![event]))
+    };
+    assert_eq!(
+        (0..5000).find(|&id| send_event(id, IDENTIFICATION).is_err()),
+        Some(4096)
+    );
+    send_event(7, START).unwrap();
+    let newest = fixture.get_stream().events.last().unwrap();
+    assert_eq!(
+        newest.event.content.get_signal(),
+        Some(SpliceSignal::Out(7))
+    );
+}
+
+#[test]
+fn breaks_of_two_types_may_have_one_identifier() {
+    let messages = [
+        (4000, &[(1, 0x22, 30)][..]),
+        (4000, &[(1, 0x34, 20)]),
+        (4000, &[(1, START, 10)]),
+        (8000, &[(1, 0x35, 0)]),
+        (12_000, &[(1, END, 0), (1, 0x23, 0)]),
+    ];
+    let events = messages.map(|(time_ms, descriptors)| {
+        (
+            time_ms,
+            create_event((time_ms, time_ms + 1000), descriptors),
+        )
+    });
+    assert_eq!(
+        run_with_events(&[create_encoder("A", "g1", 0..28_000)], events.into()),
+        "Out(1)@5 Out(1)@5 Out(1)@5 In(1)@9#2 In(1)@13#3 In(1)@13#1"
+    );
+}
