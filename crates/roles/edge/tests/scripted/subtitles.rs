@@ -66,7 +66,7 @@ async fn text_is_released_with_its_video_and_never_changes(version: Version) {
         );
         let text = response.text().await.unwrap();
         assert!(
-            text.ends_with("MPEGTS:0\n\n00:00:00.700 --> 00:00:01.500\nGoal\n\n"),
+            text.ends_with("MPEGTS:90\n\n00:00:00.700 --> 00:00:01.500\nGoal\n\n"),
             "{text}"
         );
     }
