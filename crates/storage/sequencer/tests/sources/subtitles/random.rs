@@ -13,8 +13,6 @@ use super::{
 use crate::random::check_seeds;
 
 const RUNS: [&str; 3] = ["A", "B", "C"];
-/// An event keeps its date if a hole follows its announcement, and the dates after that follow the arrivals.
-const DATE_TOLERANCE_US: i64 = 100_000;
 const CUE_MS: i64 = 700;
 /// A late cue can be displayed only if its run has this much video left, which covers any inherited delay.
 const LATE_MARGIN_US: i64 = 6 * SECOND;
@@ -152,14 +150,44 @@ fn check_item(
         fixture.describe_track("v0")
     );
     let own = || video.iter().filter(|(_, (run, _))| *run == item.run);
-    let Some((msn, (_, range_us))) = own().find(|(_, (_, range_us))| range_us.contains(&time_us))
-    else {
+    let Some((msn, _)) = own().find(|(_, (_, range_us))| range_us.contains(&time_us)) else {
         return;
     };
-    let header = fixture.get_track("v0").get_segment(*msn).unwrap().header;
+    let find_date_us = |(msn, (_, range_us)): (&u64, &(&str, Range<i64>))| {
+        fixture
+            .get_track("v0")
+            .get_segment(*msn)
+            .unwrap()
+            .header
+            .date_us
+            + time_us
+            - range_us.start
+    };
+    // An event that is announced before a hole has ended keeps the date that it had then.
+    let announced = own().filter(|(other_msn, _)| {
+        let get_sequence = |msn| {
+            fixture
+                .get_track("v0")
+                .get_segment(msn)
+                .unwrap()
+                .header
+                .discontinuity_sequence
+        };
+        let resumption = own()
+            .find(|(first_msn, _)| get_sequence(**first_msn) == get_sequence(*msn))
+            .unwrap();
+        let first = &fixture
+            .get_track("v0")
+            .get_segment(*resumption.0)
+            .unwrap()
+            .parts[0];
+        *other_msn < resumption.0
+            && ORIGIN_US + item.arrived_at_us <= fixture.uploads[&first.checksum].part.arrived_at_us
+    });
+    let expected_us = Vec::from_iter(announced.chain(video.get_key_value(msn)).map(find_date_us));
     assert!(
-        matches!(dates_us[..], [date_us] if (date_us - (header.date_us + time_us - range_us.start)).abs() <= DATE_TOLERANCE_US),
-        "event {id} at {time_us} of {} has the dates {dates_us:?}, in {header:?}",
+        matches!(dates_us[..], [date_us] if expected_us.contains(&date_us)),
+        "event {id} at {time_us} of {} has the dates {dates_us:?}, but must have one of {expected_us:?}",
         item.run
     );
     // The video that follows without another run in between.
