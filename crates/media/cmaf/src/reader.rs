@@ -10,8 +10,13 @@ use crate::{
 };
 
 /// A muxer fills a hole in its input by lengthening the sample before it. A sample spans a hole if it
-/// exceeds both this duration and `MIN_HOLE_RATIO` times the regular one.
-const MIN_HOLE_US: i64 = 1_000_000;
+/// exceeds `MIN_HOLE_RATIO` times the regular duration, and the limit of its kind.
+///
+/// A player needs a key frame after a hole in video, so a frame may last as long as any segment can.
+const MIN_VIDEO_HOLE_US: i64 = 2_000_000;
+/// A player ignores the duration of an audio frame, and plays the next one that much too early. The
+/// longest real frames have 128 ms.
+const MIN_AUDIO_HOLE_US: i64 = 130_000;
 const MIN_HOLE_RATIO: u32 = 2;
 /// A longer step back is a jump of the timestamps, and not jitter.
 pub const MAX_OVERLAP_US: i64 = 1_000_000;
@@ -121,6 +126,10 @@ impl FragmentReader {
     }
 
     fn shorten_samples_at_holes(&mut self, samples: &mut [Sample], init: &InitSection) {
+        let min_hole_us = match init.is_video() {
+            true => MIN_VIDEO_HOLE_US,
+            false => MIN_AUDIO_HOLE_US,
+        };
         for index in 0..samples.len() {
             let next_duration = samples.get(index + 1).map(|next| next.duration);
             let regular_duration =
@@ -128,7 +137,7 @@ impl FragmentReader {
             let sample = &mut samples[index];
             let duration_us = init.convert_to_us(sample.duration.into());
             let spans_hole = regular_duration.map_or(duration_us > MAX_DURATION_US, |regular| {
-                duration_us > MIN_HOLE_US && sample.duration / MIN_HOLE_RATIO > regular
+                duration_us > min_hole_us && sample.duration / MIN_HOLE_RATIO > regular
             });
             if spans_hole {
                 sample.duration =

@@ -63,6 +63,8 @@ struct Section {
     is_ambiguous: bool,
     /// The track has had two samples for one decode time.
     has_conflict: bool,
+    /// A request without media has brought the section since the track's latest key frame.
+    is_repeated: bool,
     /// The end of the track's recording at the latest lookup.
     recorded_until_us: Option<i64>,
 }
@@ -249,6 +251,21 @@ impl NamedRuns {
                 self.is_changed |= !std::mem::replace(&mut section.has_conflict, true);
             }
         }
+    }
+
+    /// Records whether the section of `track` has arrived without media since its latest key frame.
+    /// That is how a second encoder with the same settings begins.
+    pub fn set_section_repeated(&mut self, name: &str, track: &str, is_repeated: bool) {
+        let run = self.runs.get_mut(name);
+        if let Some(section) = run.and_then(|run| run.sections.get_mut(track)) {
+            self.is_changed |=
+                std::mem::replace(&mut section.is_repeated, is_repeated) != is_repeated;
+        }
+    }
+
+    pub fn is_section_repeated(&self, name: &str, track: &str) -> bool {
+        let section = self.runs.get(name).and_then(|run| run.sections.get(track));
+        section.is_some_and(|section| section.is_repeated)
     }
 
     pub fn has_conflict(&self, name: &str, track: &str) -> bool {

@@ -401,16 +401,22 @@ impl Request {
         let binding = binding.expect("a fragment is read with its binding");
         (target.reports).extend(find_invalid_event(&media.fragment, &media.init));
         // Only the name says whose frames such a fragment needs.
-        let may_follow_other_encoder = binding.latest_us.is_none()
+        let (is_first, is_independent) = (binding.latest_us.is_none(), media.fragment.independent);
+        let (run, named) = (self.run.as_deref(), &mut target.runs.named);
+        let may_follow_other_encoder = is_first
             && media.init.is_video()
-            && !media.fragment.independent
-            && (self.run.as_ref())
-                .is_some_and(|run| target.runs.named.has_conflict(run, &info.track));
+            && !is_independent
+            && run.is_some_and(|run| {
+                named.has_conflict(run, &info.track) || named.is_section_repeated(run, &info.track)
+            });
         binding.record_fragment(&mut info);
         let id = target
             .sources
             .accept_fragment(info, media, may_follow_other_encoder, &context)?;
         (binding.is_continuous, self.has_fragment) = (true, true);
+        if let Some(run) = run.filter(|_| is_first || is_independent) {
+            named.set_section_repeated(run, &binding.track, false);
+        }
         let spool = &mut target.sources.spool;
         while (self
             .fragments
@@ -473,6 +479,14 @@ impl Request {
         }
         if self.run.is_none() {
             runs.fixed.close_request(self.id);
+        }
+        if let (Some(run), Some(binding)) = (&self.run, &self.binding)
+            && self.has_section
+            && binding.init.is_video()
+            && binding.latest_us.is_none()
+            && runs.named.find_expected_us(run, &binding.track).is_some()
+        {
+            runs.named.set_section_repeated(run, &binding.track, true);
         }
         if self.has_section {
             self.awaited_version = Some(runs.request_version(self.run.is_some()));

@@ -105,7 +105,7 @@ impl Sources {
             }
             Relation::New if may_follow_other_encoder => {
                 return Err(FailureReason::RunReused.with_message(format!(
-                    "run {:?} has had media of two encoders in track {:?}, and this request begins between key frames, at decode time {} µs; give each start of an encoder a new run name",
+                    "run {:?} has had a second section or media of two encoders in track {:?}, and this request begins between key frames, at decode time {} µs; give each start of an encoder a new run name",
                     info.source, info.track, info.start_us
                 )));
             }

@@ -199,7 +199,9 @@ impl<'a> Fit<'a> {
             }
             // Only the first fragment of each refused request is known, which predicts little.
             _ => match timeline.compare_numbers(&position) {
-                Numbering::Irregular if sender.section.is_none() => Numbering::Consistent,
+                Numbering::Irregular | Numbering::Foreign if sender.section.is_none() => {
+                    Numbering::Consistent
+                }
                 numbering => numbering,
             },
         };

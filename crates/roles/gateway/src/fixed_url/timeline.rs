@@ -73,6 +73,8 @@ pub(super) enum Numbering {
     Irregular,
     /// The fragment is later than one with the same or a higher `mfhd` number, or the reverse.
     Contradictory,
+    /// The fragments up to a later one would be far shorter than this one, as another encoder's can be.
+    Foreign,
 }
 
 impl Position {
@@ -169,12 +171,19 @@ impl Timeline {
             let is_ordered = |known: &Position| {
                 number.cmp(&known.sequence_number) == position.start_us.cmp(&known.start_us)
             };
+            let is_misnumbered_successor = |known: &Position| {
+                let count = known.sequence_number - number;
+                let min_distance_us = (count - 1) * position.get_duration_us() / 2;
+                count > 0 && known.start_us - position.start_us < min_distance_us
+            };
             // A run with epoch timestamps that began a segment later has counted fewer fragments.
             let error_us = gap_us - (step - 1) * duration_us;
             let count = last.sequence_number - self.first.sequence_number + 1;
             let max_error_us = MIN_SEGMENT_US + gap_us.abs() / count.max(4);
             if !(self.requests.iter().chain([&self.first, last])).all(is_ordered) {
                 return Numbering::Contradictory;
+            } else if self.requests.iter().any(is_misnumbered_successor) {
+                return Numbering::Foreign;
             } else if (is_adjacent && step != 1)
                 || (position.has_epoch_time() && error_us.abs() > max_error_us)
             {

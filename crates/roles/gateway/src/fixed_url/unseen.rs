@@ -95,6 +95,7 @@ impl Evidence<'_> {
         let distant = self.fits.iter().filter(|fit| {
             let is_known = match fit.numbering {
                 Numbering::Consistent => true,
+                Numbering::Foreign => false,
                 Numbering::Irregular => {
                     !(fit.position.has_epoch_time() && self.follows_downtime(fit))
                 }

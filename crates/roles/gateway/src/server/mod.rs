@@ -28,7 +28,11 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     };
     let mut servers = Vec::new();
     if let Some(listener) = &context.node().https {
-        let tls = Some(context.tls().build_public_config()?.into());
+        let mut config = context.tls().build_public_config()?;
+        // ffmpeg closes a connection without reading. A ticket that arrives then makes its kernel reset
+        // the connection, and discard the part of the segment that it has not sent yet.
+        config.send_tls13_tickets = 0;
+        let tls = Some(config.into());
         servers.push(HttpServer {
             listener: listener.bind_socket()?,
             tls,

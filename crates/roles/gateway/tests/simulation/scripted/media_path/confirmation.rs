@@ -135,3 +135,36 @@ fn rejection_by_the_origins_is_passed_to_the_encoder() {
         "{failure}"
     );
 }
+
+#[test]
+fn request_between_key_frames_is_refused_after_a_repeated_section() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..30).unwrap();
+    (fixture.send_file("run=a/video/init.mp4", [build_section(true, 0)])).unwrap();
+    fixture.restart_gateway();
+    let replies = [30, 40, 60, 70].map(|start| {
+        let fragments = build_video(1, start..start + 10, 10);
+        fixture.send_file("run=a/video/1.m4s", fragments).err()
+    });
+    let refusal = Some(FailureReason::RunReused);
+    assert_eq!(replies, [refusal, refusal, None, None]);
+}
+
+#[test]
+fn first_segment_of_a_second_encoder_does_not_replace_a_lost_one_with_other_numbers() {
+    let mut fixture = start_gateway("");
+    let mut chunks = plan_chunks(6, [6, 10]);
+    chunks.retain(|chunk| (chunk.track, chunk.segment) != (VIDEO, 1));
+    let mut foreign = plan_chunks(1, [60, 10]).remove(0);
+    foreign.samples.iter_mut().for_each(|id| id.run = 1);
+    foreign.sent_at_us += 670_000;
+    chunks.push(foreign);
+    send_chunks_with(&mut fixture, "", &chunks, |_, _| {});
+    let parts = fixture.origins.list_recorded_parts();
+    let find_source = |start_us| {
+        let part = (parts.iter()).find(|part| (&*part.track, part.start_us) == ("video", start_us));
+        part.map(|part| &part.source)
+    };
+    assert!(find_source(SEGMENT_US).is_some());
+    assert_ne!(find_source(0), find_source(SEGMENT_US));
+}

@@ -206,3 +206,22 @@ fn shifted_track_without_a_run_name_keeps_its_own_delay() {
     let [video_ms, audio_ms] = measure_offsets_ms(&send_chunks("", &chunks));
     assert!((video_ms - audio_ms).abs() <= 40, "{video_ms} {audio_ms}");
 }
+
+#[test]
+fn video_that_pauses_between_key_frames_is_published_whole() {
+    let mut chunks = plan_chunks(12, [1, 16]);
+    let is_paused = |index: usize| index >= 150 && (index + 30) % 60 >= 12;
+    chunks.retain(|chunk| chunk.track == AUDIO || !is_paused(chunk.samples[0].index));
+    let video = chunks.iter_mut().filter(|chunk| chunk.track == VIDEO);
+    for (chunk, number) in video.zip(1..) {
+        let id = &mut chunk.samples[0];
+        // One long request has all frames.
+        (chunk.segment, chunk.header.sequence_number, chunk.header.has_styp) = (1, number, false);
+        id.is_key_frame = number % 60 == 1;
+        if is_paused(id.index + 1) {
+            chunk.header.sample_ticks *= 49;
+            chunk.sent_at_us += 1_600_000;
+        }
+    }
+    assert_published(&chunks, &send_chunks(NAMED, &chunks));
+}
