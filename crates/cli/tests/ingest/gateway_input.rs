@@ -462,3 +462,27 @@ async fn segment_whose_name_matches_no_section_gets_the_expected_names() {
         "{status} {message}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn https_listener_sends_nothing_before_the_reply() {
+    use std::io::{Read, Write};
+
+    use livetier_node::{ClusterAccess, tls};
+
+    let fixture = Fixture::start().await;
+    let config = ClusterAccess::load(&fixture.config_path()).unwrap().config;
+    let config = rustls::ClientConfig::builder_with_provider(tls::build_crypto_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(tls::read_root_store(&config.ca_certificate).unwrap())
+        .with_no_client_auth();
+    let url = reqwest::Url::parse(&fixture.node(GATEWAY).https_url().unwrap()).unwrap();
+    let name = url.host_str().unwrap().to_owned().try_into().unwrap();
+    let mut stream = rustls::StreamOwned::new(
+        rustls::ClientConnection::new(config.into(), name).unwrap(),
+        std::net::TcpStream::connect(&*url.socket_addrs(|| None).unwrap()).unwrap(),
+    );
+    (stream.write_all(b"GET / HTTP/1.1\r\nHost: gateway\r\n\r\n")).unwrap();
+    stream.read_exact(&mut [0; 12]).unwrap();
+    assert_eq!(stream.conn.tls13_tickets_received(), 0);
+}

@@ -11,7 +11,10 @@ use crate::{
     RuleVersion,
     sources::{
         Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
-        publication::{FRAME_TOLERANCE_US, Grid, MAX_DROPPED_FRAMES_US, Step, get_next_common_msn},
+        publication::{
+            FRAME_TOLERANCE_US, Grid, MAX_DROPPED_FRAMES_US, Step, get_next_common_msn,
+            get_start_us,
+        },
     },
 };
 
@@ -258,6 +261,7 @@ impl Planner<'_> {
         let fragment_us = (source.tracks.values())
             .filter_map(measure_fragment_duration)
             .filter(|&time_us| time_us > 2 * i64::from(limits.part_target_us))
+            .chain(measure_unlisted_part_duration(grid, source))
             .max();
         let max_us = self.stream.definition.max_segment_duration_us() as i64;
         let mut required = create_limits(
@@ -310,6 +314,36 @@ fn measure_segment_duration(
         Some(cadence.group_intervals(get_interval_us(&cadence)?, current_us))
     });
     durations_us.collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+/// Returns the longest part of a video track whose last two segments are both listed too short. No
+/// part may be listed above the part target, and a frame cannot be cut.
+fn measure_unlisted_part_duration(grid: Grid, source: &Source) -> Option<i64> {
+    let cursors = grid.publication.cursors.iter();
+    let videos = cursors.filter(|(track, _)| grid.is_attached_video(**track));
+    let durations_us = videos.filter_map(|(&track, cursor)| {
+        let mut segments = grid.stream.tracks[usize::from(track)]
+            .segments()
+            .iter()
+            .rev();
+        let [newest, previous, oldest] = [segments.next()?, segments.next()?, segments.next()?];
+        for (segment, next) in [(oldest, previous), (previous, newest)] {
+            let end_us = get_start_us(segment)? + i64::from(segment.duration_us);
+            if segment.header.discontinuity_sequence != next.header.discontinuity_sequence
+                || segment.is_gap()
+                || get_start_us(next)? - end_us <= FRAME_TOLERANCE_US
+            {
+                return None;
+            }
+        }
+        let recording = source.tracks.get(&cursor.source_track)?;
+        let [start, end] = [get_start_us(oldest)?, get_start_us(newest)?]
+            .map(|time_us| recording.find_index_after(time_us - 1));
+        let parts = recording.parts.range(start..end);
+        parts.map(SourcePart::duration_us).max()
+    });
+    let part_target_us = grid.stream.definition.part_target_us() as i64;
+    (durations_us.max()).filter(|&time_us| time_us > part_target_us + FRAME_TOLERANCE_US)
 }
 
 fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {

@@ -216,7 +216,11 @@ fn video_that_pauses_between_key_frames_is_published_whole() {
     for (chunk, number) in video.zip(1..) {
         let id = &mut chunk.samples[0];
         // One long request has all frames.
-        (chunk.segment, chunk.header.sequence_number, chunk.header.has_styp) = (1, number, false);
+        (
+            chunk.segment,
+            chunk.header.sequence_number,
+            chunk.header.has_styp,
+        ) = (1, number, false);
         id.is_key_frame = number % 60 == 1;
         if is_paused(id.index + 1) {
             chunk.header.sample_ticks *= 49;
@@ -224,4 +228,32 @@ fn video_that_pauses_between_key_frames_is_published_whole() {
         }
     }
     assert_published(&chunks, &send_chunks(NAMED, &chunks));
+}
+
+#[test]
+fn segments_of_long_frames_are_listed_with_their_duration() {
+    let mut chunks = plan_chunks(12, [1, 16]);
+    chunks.retain(|chunk| {
+        chunk.track == AUDIO || chunk.segment < 4 || chunk.samples[0].index % 15 == 0
+    });
+    for chunk in chunks
+        .iter_mut()
+        .filter(|chunk| chunk.track == VIDEO && chunk.segment >= 4)
+    {
+        chunk.header.sample_ticks *= 15;
+        chunk.sent_at_us += 466_000;
+    }
+    let mut fixture = start_gateway(NAMED);
+    assert_eq!(
+        send_chunks_with(&mut fixture, NAMED, &chunks, |_, _| {}),
+        []
+    );
+    let stream = fixture
+        .origins
+        .sequencer
+        .timeline()
+        .find_stream(STREAM_NAME);
+    let segments = stream.unwrap().tracks[VIDEO].segments().iter();
+    let durations_ms = segments.skip(6).map(|segment| segment.duration_us / 1000);
+    assert_eq!(Vec::from_iter(durations_ms), [2000; 6]);
 }
