@@ -10,12 +10,11 @@ deletion, it gets 409 `stream_deleted` and its confirmed segments are recorded.
 """
 
 import signal
-import subprocess
 import sys
 import time
 
 from support.deployment import ORIGINS, Deployment
-from support.environment import IS_CONTROL, require_condition, wait_until_blocking
+from support.environment import IS_CONTROL, find_faketime_library, require_condition, wait_until_blocking
 from support.procedures import TaggedEncoder, check_encoders, get_stream, start_nodes, stop_nodes
 from support.recordings import list_unrecorded_segments
 from support.runner import run_case
@@ -25,7 +24,7 @@ CLOCK_OFFSET_S = 0 if IS_CONTROL else 20
 
 def find_violations(deployment: Deployment) -> list[str]:
     def start_with_clock(name: str, **variables: str) -> None:
-        library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+        library = find_faketime_library()
         deployment.environment = {"LD_PRELOAD": library, "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
         deployment.environment.update(variables)
         start_nodes(deployment, [name])

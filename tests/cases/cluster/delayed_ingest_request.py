@@ -15,7 +15,7 @@ import sys
 
 from support.cluster import LINK_SILENT, Cluster
 from support.playlist import parse_playlist
-from support.publisher import Publisher
+from support.publisher import Publisher, format_part_query
 from support.runner import run_case
 
 
@@ -34,7 +34,7 @@ async def run_trial(cluster, operation, fault, should_close, trial_index) -> Non
         "delete": ("", "DELETE", b""),
         "end": ("/end", "POST", b""),
         "init": ("/tracks/v0/init", "PUT", old_body),
-        "part": (f"/tracks/v0/parts/{old.format_part_query(12)}", "PUT", old_body),
+        "part": (f"/tracks/v0/parts/{format_part_query(12)}", "PUT", old_body),
     }[operation]
     attempt = asyncio.create_task(old.send_attempt(first_origin, *request, timeout_s=1 if should_close else 30))
     await (attempt if fault == "isolation" else asyncio.sleep(1.1))
@@ -68,7 +68,7 @@ async def run_trial(cluster, operation, fault, should_close, trial_index) -> Non
             f"{label}: the new stream and its 18 acknowledged parts are gone; GET {location}: {response.status}",
         )
     elif operation == "end" and json.loads(state.body)["ended"]:
-        response = await new.send_ingest(f"/tracks/v0/parts/{new.format_part_query(18)}", body=b"next")
+        response = await new.send_ingest(f"/tracks/v0/parts/{format_part_query(18)}", body=b"next")
         cluster.add_violation(
             "stream ended", f"{label}: the next upload gets {response.status} {json.loads(response.body)['reason']}"
         )
@@ -87,7 +87,7 @@ async def run_trial(cluster, operation, fault, should_close, trial_index) -> Non
             )
     elif operation == "part" and json.loads(state.body)["started"]:
         response = await cluster.fetch_from_edge("edge-1", new.get_track_path("v0") + "p0.m4s")
-        upload = await new.send_ingest(f"/tracks/v0/parts/{new.format_part_query(0)}", body=b"first")
+        upload = await new.send_ingest(f"/tracks/v0/parts/{format_part_query(0)}", body=b"first")
         cluster.add_violation(
             "bytes",
             f"{label}: p0.m4s of the new epoch is the deleted stream's part: {response.body == old_body}; "

@@ -12,12 +12,11 @@ import contextlib
 import json
 import os
 import signal
-import subprocess
 import sys
 import time
 
 from support.deployment import ORIGINS, Deployment
-from support.environment import IS_CONTROL, log_event, require_condition, wait_until_blocking
+from support.environment import IS_CONTROL, find_faketime_library, log_event, require_condition, wait_until_blocking
 from support.procedures import TaggedEncoder, find_position_file, get_stream, read_segments, start_nodes, stop_nodes
 from support.runner import run_case
 from support.scripted_encoder import TAG_PATTERN
@@ -48,7 +47,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     if "--real-time" in sys.argv:
         time.sleep(0 if IS_CONTROL else OUTAGE_S)
     elif not IS_CONTROL:
-        library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+        library = find_faketime_library()
         deployment.environment = {
             "LD_PRELOAD": library,
             "FAKETIME": f"+{OUTAGE_S}",

@@ -4,20 +4,12 @@ Trigger: the three steps of docs/security.md, and then its rolling restart. `--c
 Expected: the stream advances after each origin's restart.
 """
 
-import shutil
-import subprocess
 import time
 
 from support.deployment import CONFIG_ARGUMENTS, ORIGINS, Deployment
 from support.environment import BINARY, IS_CONTROL, require_condition, wait_until_blocking
-from support.procedures import get_stream, log_command
+from support.procedures import get_stream, log_command, rotate_authority
 from support.runner import run_case
-
-ROTATION_STEPS = (
-    "cat old-ca.pem next/ca.pem > cluster/ca.pem",
-    "cat next/ca.pem old-ca.pem > cluster/ca.pem && cp next/secrets/ca.key cluster/secrets/",
-    "cp next/ca.pem cluster/ca.pem",
-)
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -29,11 +21,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     if IS_CONTROL:
         deployment.apply_changes("--renew")
     else:
-        deployment.run_command("init", "hosts.txt", "--output-dir", "next")
-        shutil.copy(deployment.directory / "cluster/ca.pem", deployment.directory / "old-ca.pem")
-        for step in ROTATION_STEPS:
-            subprocess.run(step, shell=True, cwd=deployment.directory, check=True)
-            deployment.apply_changes()
+        rotate_authority(deployment)
     for name in ORIGINS:
         log_command(deployment, "status", "--check")
         deployment.restart_node(name)

@@ -50,6 +50,19 @@ def build_box(kind: bytes, *contents: bytes) -> bytes:
     return struct.pack(">I", 8 + len(content)) + kind + content
 
 
+def build_track_init(handler: bytes, entry: bytes, timescale: int, language="und") -> bytes:
+    """Returns the initialization section of one track, whose only sample entry is `entry`."""
+    language_code = sum(ord(letter) - 0x60 << shift for letter, shift in zip(language, (10, 5, 0)))
+    media = build_box(
+        b"mdia",
+        build_box(b"mdhd", bytes(12), struct.pack(">IIHH", timescale, 0, language_code, 0)),
+        build_box(b"hdlr", bytes(8), handler, bytes(13)),
+        build_box(b"minf", build_box(b"stbl", build_box(b"stsd", struct.pack(">II", 0, 1), entry))),
+    )
+    extends = build_box(b"mvex", build_box(b"trex", struct.pack(">6I", 0, 1, 1, 0, 0, 0)))
+    return build_box(b"ftyp", b"cmfc", bytes(4)) + build_box(b"moov", build_box(b"trak", media), extends)
+
+
 def list_boxes(data: bytes, kind: bytes) -> list[bytes]:
     """Returns the content of each box of type `kind`, at any depth."""
     return [

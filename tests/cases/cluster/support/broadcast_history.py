@@ -11,25 +11,14 @@ from dataclasses import dataclass, field
 from blackbox.playlist import parse_attributes
 
 from .boxes import build_box, edit_boxes, list_boxes, split_boxes
+from .encryption import protect_init
 from .environment import get_time
+from .events import build_splice_insert, parse_date_ranges
 from .ingest_history import Run, Sample, Stream, get_media_time, parse_samples, parse_segments
 from .scripted_encoder import TIMESCALE
 
-COMMON_SYSTEM_ID = bytes.fromhex("1077efecc0b24d02ace33c1e52e2fb4b")
 TEXT_TRACK = "subtitles"
 MARKER_LEAD_S = 6
-
-
-def build_splice_insert(event_id: int) -> bytes:
-    """Returns an SCTE-35 section that starts a break of 10 s."""
-    section = bytearray(base64.b64decode("/DAgAAAAAAAAAP/wDwUAAAABf//+AA27oAABAAAAANwB3tE=")[:-4])
-    section[14:18] = event_id.to_bytes(4, "big")
-    checksum = 0xFFFFFFFF
-    for byte in section:
-        checksum ^= byte << 24
-        for _ in range(8):
-            checksum = (checksum << 1 ^ (0x04C11DB7 if checksum >> 31 else 0)) & 0xFFFFFFFF
-    return bytes(section) + checksum.to_bytes(4, "big")
 
 
 def compute_iv(sample: Sample) -> bytes:
@@ -49,8 +38,7 @@ def list_keys(text: str) -> dict[int, str]:
 
 
 def list_date_ranges(text: str) -> dict[str, dict]:
-    ranges = map(parse_attributes, re.findall(r"#EXT-X-DATERANGE:(.*)", text))
-    return {attributes["ID"]: attributes for attributes in ranges}
+    return {attributes["ID"]: attributes for attributes in parse_date_ranges(text)}
 
 
 @dataclass(eq=False)
@@ -65,19 +53,7 @@ class BroadcastRun(Run):
         return hashlib.sha256(f"{self.stream.name}/{self.name}".encode()).digest()[:16]
 
     def build_init(self, track: str) -> bytes:
-        def protect_entry(description: bytes) -> bytes:
-            ((kind, entry),) = split_boxes(description[8:])
-            protection = build_box(
-                b"sinf",
-                build_box(b"frma", kind),
-                build_box(b"schm", bytes(4), b"cenc", struct.pack(">I", 1 << 16)),
-                build_box(b"schi", build_box(b"tenc", bytes(6), bytes([1, 8]), self.key_id)),
-            )
-            return description[:8] + build_box(b"encv" if kind == b"avc1" else b"enca", entry, protection)
-
-        system = build_box(b"pssh", b"\1\0\0\0", COMMON_SYSTEM_ID, struct.pack(">I", 1), self.key_id, bytes(4))
-        init = edit_boxes(super().build_init(track), b"stsd", protect_entry)
-        return edit_boxes(init, b"moov", lambda movie: movie + system)
+        return protect_init(super().build_init(track), self.key_id)
 
     def build_fragment(self, samples: list[Sample], is_marked: bool) -> bytes:
         boxes = dict(split_boxes(super().build_fragment(samples, is_marked)))
@@ -90,7 +66,7 @@ class BroadcastRun(Run):
         prefix, first = build_box(b"styp", b"msdh", bytes(4)) * is_marked, samples[0]
         if is_marked and first.track == self.tracks[0] and first.index % 300 == 60:
             event_id = int.from_bytes(compute_iv(first)[:4], "big")
-            self.markers[section := build_splice_insert(event_id)] = first
+            self.markers[section := build_splice_insert(event_id, duration_s=10)] = first
             start_ticks = first.decode_time + MARKER_LEAD_S * TIMESCALE
             header = struct.pack(">2IQ2I", 1 << 24, TIMESCALE, start_ticks, 10 * TIMESCALE, event_id)
             prefix += build_box(b"emsg", header, b"urn:scte:scte35:2013:bin\0\0", section)

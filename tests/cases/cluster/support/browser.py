@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 from typing import Self
 
-from .cluster import Cluster
+from .cluster import HTTPS_OFFSET, Cluster
 from .environment import BASE_PORT, HOST, create_run_path, get_time, wait_until
 from .ffmpeg import DASH_OUTPUT, H264_OPTIONS, STREAMING_OPTIONS, start_dash_output
 from .runner import run_case
@@ -53,6 +53,12 @@ def start_encoder(
 
 def get_edge_url(cluster: Cluster, edge: str, use_tls=True) -> str:
     return f"https://{HOST}:{cluster.ports[edge]}" if use_tls else f"http://{HOST}:{cluster.ports[edge] + 1}"
+
+
+def create_distant_edge_url(cluster: Cluster, edge: str, round_trip_s: float) -> str:
+    """Starts a proxy with `round_trip_s` in front of the `https` listener of `edge`, and returns its URL."""
+    cluster.set_links(["viewer"], [edge], delay_s=round_trip_s / 2)
+    return f"https://{HOST}:{cluster.start_proxy('viewer', edge, HTTPS_OFFSET)}"
 
 
 async def wait_for_segment(cluster: Cluster, msn: int, stream="final") -> None:
@@ -134,6 +140,18 @@ class Player:
 
     async def get_frame_numbers(self, start: float) -> list[int]:
         return [number for _, number, _ in (await self.get_observation(start))["samples"] if number is not None]
+
+    async def get_video_state(self) -> dict:
+        return await self.evaluate(
+            "(({ ended, currentTime, duration }) => ({ ended, currentTime, duration }))(document.querySelector('video'))"
+        )
+
+    async def get_played_ranges(self) -> list[list[float]]:
+        return await self.evaluate(
+            """(({ played }) =>
+              Array.from({ length: played.length }, (_, index) => [played.start(index), played.end(index)])
+            )(document.querySelector("video"))"""
+        )
 
     async def is_playing(self, minimum_frame_number=0) -> bool:
         """Whether the last 2 s showed at least 10 different frames, all from `minimum_frame_number` on."""

@@ -94,7 +94,8 @@ async function runDriver() {
       "--disable-quic",
       "--no-proxy-server",
       `--host-resolver-rules=MAP *.localhost:80 ${closedAddress}, MAP *.localhost:443 ${closedAddress}, ` +
-        "MAP second-host.localhost 127.0.0.2, MAP *.localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "MAP second-host.localhost 127.0.0.2, MAP *.localhost 127.0.0.1, MAP * ~NOTFOUND, " +
+        "EXCLUDE 127.0.0.1, EXCLUDE 127.0.1.*",
     ],
   });
   const pages = [];

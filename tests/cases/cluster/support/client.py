@@ -45,6 +45,11 @@ class Response:
         return f"status={self.status} complete={self.is_complete} ({text}) in {self.finished_at - self.sent_at:.2f} s"
 
 
+def require_success(response: Response, description: str) -> Response:
+    require_condition(response.is_success, f"{description}: {response.describe()} {response.body[:300]!r}")
+    return response
+
+
 class Client:
     """One persistent connection to a loopback port, with one request at a time."""
 

@@ -25,16 +25,26 @@ class Cluster(Deployment):
     """All nodes are on HOST. Entering the context starts them, except for `stopped_names`.
 
     `settings` is TOML for every node. The proxies run on a thread of their own, so a case may block.
+    Without `has_proxies` the nodes connect directly, which is faster and lets them use QUIC.
     """
 
     def __init__(
-        self, shield_count=2, edge_count=2, gateway_count=0, settings="", has_gateway_proxies=False, stopped_names=()
+        self,
+        shield_count=2,
+        edge_count=2,
+        gateway_count=0,
+        settings="",
+        has_gateway_proxies=False,
+        stopped_names=(),
+        has_proxies=True,
     ) -> None:
         super().__init__(shield_count, edge_count, gateway_count)
         self.names = list(self.nodes)
         self.ports = {name: node.base_port for name, node in self.nodes.items()}
         self.settings, self.has_gateway_proxies, self.stopped_names = settings, has_gateway_proxies, stopped_names
         self.network, self.proxy_loop = Network(), asyncio.new_event_loop()
+        self.has_proxies = has_proxies
+        self.link_proxies: dict = {}  # Replacements for `network`, by (source, target)
         self.proxy_ports: dict[tuple[str, str], int] = {}
         self.counts: collections.Counter = collections.Counter()
 
@@ -45,7 +55,8 @@ class Cluster(Deployment):
             names = [name for name in self.names if name not in self.stopped_names]
             for name in names:
                 self.start_node(name)
-            self.require_ready(names)
+            if names:
+                self.require_ready(names)
         except BaseException:
             self.close()
             raise
@@ -71,7 +82,10 @@ class Cluster(Deployment):
             "gateway": (self.origins * self.has_gateway_proxies, HTTPS_OFFSET),
         }
         for name in self.names:
-            self.get_config_path(name).write_text(self.insert_proxies(text, name, *upstreams[name.split("-")[0]]))
+            targets, port_offset = upstreams[name.split("-")[0]]
+            self.get_config_path(name).write_text(
+                self.insert_proxies(text, name, targets * self.has_proxies, port_offset)
+            )
         for origin in self.origins:
             self.start_proxy("publisher", origin, HTTP_OFFSET)
         self.tls_context = ssl.create_default_context(cafile=self.directory / "cluster/ca.pem")
@@ -79,7 +93,8 @@ class Cluster(Deployment):
         self.tokens = {scope: self.read_token(scope) for scope in ("ingest", "admin")}
 
     def start_proxy(self, source: str, target: str, port_offset: int) -> int:
-        starting = self.network.start_proxy((source, target), self.ports[target] + port_offset)
+        network = self.link_proxies.get((source, target), self.network)
+        starting = network.start_proxy((source, target), self.ports[target] + port_offset)
         self.proxy_ports[source, target] = asyncio.run_coroutine_threadsafe(starting, self.proxy_loop).result()
         return self.proxy_ports[source, target]
 
@@ -104,7 +119,7 @@ class Cluster(Deployment):
                 conditions.delay_s, conditions.bytes_per_s = delay_s, bytes_per_s
 
     def get_ingest_port(self, origin: str) -> int:
-        return self.proxy_ports["publisher", origin]
+        return self.proxy_ports["publisher", origin] if self.has_proxies else self.ports[origin] + HTTP_OFFSET
 
     def kill_node(self, name: str, is_quiet=False) -> None:
         """Does nothing for a stopped node, and adds a violation for one that has exited by itself."""
@@ -180,8 +195,13 @@ class Cluster(Deployment):
         return self.origins[0]
 
 
-async def run_command(cluster: Cluster, *arguments: str, config="cluster/livetier.toml") -> tuple[int, str]:
+async def run_command(cluster: Cluster, *arguments, config="cluster/livetier.toml") -> tuple[int, str]:
     """Runs a `livetier` subcommand. Returns its exit status and its output."""
     result = await asyncio.to_thread(cluster.run_command, *arguments, "--config", config, is_checked=False)
-    log_event(f"livetier {' '.join(arguments)}: exit status {result.returncode}")
+    log_event(f"livetier {' '.join(map(str, arguments))}: exit status {result.returncode}")
     return result.returncode, (result.stdout + result.stderr).strip()
+
+
+async def empty_caches(cluster: Cluster) -> None:
+    cluster.restart_nodes(cluster.shields + cluster.edges, wipe=True)
+    await cluster.wait_until_ready(cluster.shields + cluster.edges, 5)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -54,6 +55,7 @@ class Deployment:
         self.helper_processes: list[subprocess.Popen] = []  # Every process that `close` must kill
         self.binaries: dict[str, str] = {}  # Replacements for BINARY, by node name or "operator"
         self.environment: dict[str, str] = {}
+        self.node_environments: dict[str, dict[str, str]] = {}  # Further variables, by node name
         self.violations: list[tuple[str, str]] = []
 
     def __enter__(self) -> Self:
@@ -152,22 +154,24 @@ class Deployment:
             self.start_node(name)
         self.require_ready()
 
-    def start_process(self, log_name: str, command: list) -> subprocess.Popen:
+    def start_process(self, log_name: str, command: list, working_directory=None) -> subprocess.Popen:
         with open(self.directory / f"{log_name}.log", "ab") as log_file:
             process = subprocess.Popen(
                 command,
-                cwd=self.directory,
+                cwd=working_directory or self.directory,
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                env=os.environ | self.environment,
+                env=os.environ | self.environment | self.node_environments.get(log_name, {}),
             )
         self.helper_processes.append(process)
         return process
 
-    def start_node(self, name: str) -> None:
-        command = [self.binaries.get(name, BINARY), "node", "--config", self.get_config_path(name), "--name", name]
-        self.processes[name] = self.start_process(name, command)
+    def start_node(self, name: str, config_path=None, working_directory=None, prefix=()) -> None:
+        """`prefix` is a command that executes the node, such as `taskset`."""
+        arguments = ["node", "--config", config_path or self.get_config_path(name), "--name", name]
+        command = [*prefix, self.binaries.get(name, BINARY), *arguments]
+        self.processes[name] = self.start_process(name, command, working_directory)
 
     def stop_node(self, name: str, signal_number=signal.SIGKILL) -> None:
         process = self.processes.pop(name)
@@ -219,6 +223,10 @@ class Deployment:
 
     def get_metrics(self, name: str) -> dict[str, float]:
         return parse_metrics(self.send_to_admin(name, "/metrics"))
+
+    def read_peak_memory_mib(self, name: str) -> float:
+        status = Path(f"/proc/{self.processes[name].pid}/status").read_text()
+        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) / 1024
 
     def get_live_position(self, stream: str) -> tuple[int, int] | None:
         """Returns (next_msn, next_part) of the first track, from any origin that answers."""

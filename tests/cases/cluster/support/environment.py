@@ -9,6 +9,7 @@ AUDIT_RUN_NAMES  1 to give each encoder run a name, as `tests/cases/run --run-na
 import asyncio
 import collections
 import os
+import subprocess
 import sys
 import time
 
@@ -76,3 +77,8 @@ def create_run_path(stream: str, encoder="ffmpeg", destination=None) -> str:
     """
     start_counts[stream, encoder, destination] += 1
     return stream + f"/run={encoder}{start_counts[stream, encoder, destination]}" * HAS_RUN_NAMES
+
+
+def find_faketime_library() -> str:
+    """Returns the value of LD_PRELOAD with which FAKETIME shifts a process's wall clock."""
+    return subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()

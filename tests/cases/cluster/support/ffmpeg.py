@@ -9,6 +9,10 @@ from .deployment import Deployment
 from .environment import create_run_path
 
 H264_OPTIONS = "-c:v libx264 -threads 1 -preset ultrafast -tune zerolatency -sc_threshold 0"
+VIDEO_SOURCE = "-f lavfi -i testsrc2=s=160x90:r=30"
+AUDIO_SOURCE = "-f lavfi -i sine=r=48000"
+H264_60K_OPTIONS = f"{H264_OPTIONS} -g 60 -b:v 60k"
+H264_100K_OPTIONS = f"{H264_OPTIONS} -g 60 -b:v 100k"
 STREAMING_OPTIONS = "-streaming 1 -ldash 1"
 DASH_OUTPUT = (
     "-f dash -seg_duration 2 -frag_type duration -frag_duration 0.333 -use_timeline 0 "
@@ -23,6 +27,9 @@ DASH_MUXER = (
     "-use_timeline 0 -format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative "
     "-method PUT -ignore_io_errors 1"
 )
+# Keeps negative and shifted timestamps, as one output for each track needs.
+UNSHIFTED_DASH_MUXER = DASH_MUXER.replace("make_non_negative", "disabled")
+TRACK_FILE_NAMES = "-init_seg_name init.mp4 -media_seg_name $Number$.m4s"
 MP4_MUXER = "-f mp4 -frag_duration 333000 -movflags +cmaf+empty_moov+delay_moov+default_base_moof"
 
 
@@ -82,3 +89,19 @@ def count_decoded_frames(data: bytes) -> int:
         check=False,
     )
     return len(re.findall(rb"^-?\d+", probe.stdout, re.MULTILINE))
+
+
+async def run_ffmpeg(deployment: Deployment, arguments: str) -> None:
+    command = ["ffmpeg", "-v", "error", "-nostdin", "-y", *arguments.split()]
+    await asyncio.to_thread(subprocess.run, command, cwd=deployment.directory, check=True)
+
+
+async def encode_source(
+    deployment: Deployment, file_name: str, duration_s: float, size="160x90", options="-b:v 200k", audio="-c:a aac"
+) -> None:
+    """Writes 30 frames a second of H.264 with a key frame every 2 s, and a tone."""
+    await run_ffmpeg(
+        deployment,
+        f"-f lavfi -i testsrc2=s={size}:r=30:d={duration_s} -f lavfi -i sine=r=48000:d={duration_s} "
+        f"{H264_OPTIONS} -g 60 {options} {audio} {file_name}",
+    )

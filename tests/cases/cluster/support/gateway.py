@@ -8,7 +8,7 @@ import subprocess
 
 from .client import Response
 from .cluster import Cluster
-from .environment import BINARY, create_run_path, get_time, log_event, wait_until
+from .environment import BINARY, HOST, create_run_path, get_time, log_event, wait_until
 from .ffmpeg import DASH_OUTPUT, H264_OPTIONS, STREAMING_OPTIONS, start_dash_output
 
 
@@ -136,3 +136,31 @@ async def restart_gateway(cluster, gateway="gateway-1") -> None:
 
 async def log_gateway_counters(cluster, gateway="gateway-1") -> None:
     log_event(f"{gateway} counters: {await cluster.get_gateway_counters(gateway)}")
+
+
+async def upload_chunks(
+    cluster: GatewayCluster, path: str, chunks: list[bytes], interval_s: float, run_path="final"
+) -> int:
+    """Sends one chunked request, with one chunk every `interval_s`. Returns its status, or 0 without a reply."""
+    reader, writer = await asyncio.open_connection(HOST, cluster.get_gateway_port())
+    start_time = get_time()
+    try:
+        writer.write(
+            f"POST /v1/cmaf/{run_path}/{path} HTTP/1.1\r\nHost: {HOST}\r\nTransfer-Encoding: chunked\r\n"
+            f"Authorization: Bearer {cluster.tokens['ingest']}\r\n\r\n".encode()
+        )
+        for index, chunk in enumerate(chunks):
+            await asyncio.sleep(start_time + index * interval_s - get_time())
+            writer.write(b"%x\r\n%s\r\n" % (len(chunk), chunk))
+            await writer.drain()
+        writer.write(b"0\r\n\r\n")
+        return int((await reader.readuntil(b"\r\n")).split()[1])
+    except (OSError, EOFError):
+        return 0
+    finally:
+        writer.close()
+
+
+def list_gateway_errors(cluster: GatewayCluster) -> list[str]:
+    lines = (cluster.directory / "gateway-1.log").read_text().splitlines()
+    return [line[line.index("ERROR") :][:260] for line in lines if "ERROR" in line]

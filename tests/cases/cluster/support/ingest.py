@@ -1,4 +1,4 @@
-"""Single requests of the ingest API. A track whose name starts with "a" is an audio track."""
+"""Single requests of the ingest API. A name that starts with "a" is an audio track's, and with "t" a text track's."""
 
 import asyncio
 import json
@@ -17,6 +17,8 @@ async def send_ingest(cluster: Cluster, path: str, method="PUT", body=b"") -> Re
 def describe_track(name: str) -> dict:
     if name.startswith("a"):
         return {"name": name, "kind": "audio", "bandwidth": 128_000, "codecs": "mp4a.40.2"}
+    if name.startswith("t"):
+        return {"name": name, "kind": "text", "bandwidth": 1000, "codecs": "wvtt"}
     return {"name": name, "kind": "video", "bandwidth": 400_000, "codecs": "avc1.64001e"}
 
 

@@ -63,20 +63,22 @@ def parse_samples(body: bytes) -> list[Sample]:
     return samples
 
 
-def build_fragment(samples: list[Sample], is_marked: bool) -> bytes:
+def build_fragment(samples: list[Sample], is_marked: bool, sequence_number=0, has_32_bit_time=False) -> bytes:
     entries = b"".join(
         struct.pack(">3I", sample.duration, len(sample.data), 0x02000000 if sample.is_key else 0x01010000)
         for sample in samples
     )
+    start_ticks = samples[0].decode_time
+    tfdt = struct.pack(">II", 0, start_ticks % 2**32) if has_32_bit_time else struct.pack(">Iq", 1 << 24, start_ticks)
     traf = build_box(
         b"traf",
         build_box(b"tfhd", struct.pack(">2I", 0x020000, 1)),
-        build_box(b"tfdt", struct.pack(">IQ", 1 << 24, samples[0].decode_time)),
-        build_box(b"trun", struct.pack(">3I", 0x701, len(samples), 96 + len(entries)), entries),
+        build_box(b"tfdt", tfdt),
+        build_box(b"trun", struct.pack(">3I", 0x701, len(samples), 84 + len(tfdt) + len(entries)), entries),
     )
     return (
         build_box(b"styp", b"msdh", bytes(4)) * is_marked
-        + build_box(b"moof", build_box(b"mfhd", bytes(8)), traf)
+        + build_box(b"moof", build_box(b"mfhd", struct.pack(">II", 0, sequence_number)), traf)
         + build_box(b"mdat", *(sample.data for sample in samples))
     )
 

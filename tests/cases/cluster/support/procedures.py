@@ -1,11 +1,14 @@
 """Encoders, a recording viewer and read-back checks for a `Deployment` with a gateway. They block, or run on threads."""
 
+import contextlib
 import itertools
 import json
 import os
 import random
 import re
+import shutil
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -20,6 +23,11 @@ from .ffmpeg import DASH_OUTPUT, H264_OPTIONS, STREAMING_OPTIONS, start_dash_out
 from .scripted_encoder import TAG_PATTERN, ScriptedEncoder, build_init
 
 TRACKS = ("video", "audio")
+ROTATION_STEPS = (
+    "cat old-ca.pem next/ca.pem > cluster/ca.pem",
+    "cat next/ca.pem old-ca.pem > cluster/ca.pem && cp next/secrets/ca.key cluster/secrets/",
+    "cp next/ca.pem cluster/ca.pem",
+)
 
 
 class TaggedEncoder:
@@ -226,10 +234,32 @@ def restart_nodes(deployment, names):
     start_nodes(deployment, names)
 
 
-def find_position_file(deployment, name):
-    """Returns the position file that the running origin has open."""
+def list_position_files(deployment, name):
+    """Returns the position files that the running origin has open."""
     links = map(os.path.realpath, Path(f"/proc/{deployment.processes[name].pid}/fd").iterdir())
-    return next(link for link in links if link.startswith("/dev/shm/livetier-"))
+    return [link for link in links if link.startswith("/dev/shm/livetier-")]
+
+
+def find_position_file(deployment, name):
+    return list_position_files(deployment, name)[0]
+
+
+def measure_part_files(deployment: Deployment, origin: str) -> int:
+    """Returns the allocated bytes of the part files of `origin`."""
+    total_bytes = 0
+    for path in (deployment.get_data_directory(origin) / "parts").glob("*.parts"):
+        with contextlib.suppress(FileNotFoundError):
+            total_bytes += path.stat().st_blocks * 512
+    return total_bytes
+
+
+def rotate_authority(deployment: Deployment) -> None:
+    """Takes the three steps of docs/security.md, without the rolling restart."""
+    deployment.run_command("init", "hosts.txt", "--output-dir", "next")
+    shutil.copy(deployment.directory / "cluster/ca.pem", deployment.directory / "old-ca.pem")
+    for step in ROTATION_STEPS:
+        subprocess.run(step, shell=True, cwd=deployment.directory, check=True)
+        deployment.apply_changes()
 
 
 def log_command(deployment, *arguments):

@@ -3,13 +3,15 @@
 import asyncio
 import json
 import posixpath
+import struct
 import subprocess
 from dataclasses import dataclass
 
 from blackbox.playlist import parse_media_playlist
 
-from .boxes import find_box, iterate_boxes
-from .environment import log_event
+from .boxes import find_box, iterate_boxes, list_boxes, read_timescale, split_boxes
+from .client import require_success
+from .environment import log_event, wait_until
 from .gateway import GatewayCluster
 from .scripted_encoder import TAG_PATTERN, ScriptedEncoder
 
@@ -123,11 +125,7 @@ async def count_published_samples(cluster: GatewayCluster, track: str, stream: s
     """Logs each segment's sample count, with "|" for a discontinuity, and returns their sum."""
     segments, words, total_count = await read_track(cluster, track, stream), [], 0
     for previous, segment in zip([None, *segments], segments):
-        sample_count = sum(
-            int.from_bytes(find_box(content, "traf/trun")[4:8], "big")
-            for kind, content in iterate_boxes(segment.body)
-            if kind == "moof"
-        )
+        sample_count = count_segment_samples(segment)
         words += ["|"] * bool(previous and previous.discontinuity != segment.discontinuity)
         words.append("gap" if segment.is_gap else str(sample_count))
         total_count += sample_count
@@ -158,3 +156,54 @@ async def measure_ffmpeg_tracks(cluster: GatewayCluster) -> tuple[list[float], l
             (int.from_bytes(find_box(fragment, "traf/tfdt")[4:], "big") + sample_count * sample_ticks) / timescale
         )
     return durations_s, end_times_s
+
+
+async def get_stream_status(cluster: GatewayCluster, stream="final") -> dict:
+    response = await cluster.send_to_origin(f"/v1/streams/{stream}")
+    return {} if response.status == 404 else json.loads(require_success(response, "the stream's status").body)
+
+
+async def list_track_names(cluster: GatewayCluster, stream="final") -> list[str]:
+    return [track["name"] for track in (await get_stream_status(cluster, stream)).get("tracks", [])]
+
+
+async def fetch_track_file(cluster: GatewayCluster, track: str, name: str, stream="final") -> bytes:
+    epoch = (await get_stream_status(cluster, stream))["epoch"]
+    path = posixpath.normpath(f"/live/{stream}/{epoch}/{track}/{name}")
+    return require_success(await cluster.fetch_from_edge("edge-1", path), path).body
+
+
+async def end_stream(cluster: GatewayCluster, stream="final") -> None:
+    """Returns once the edge has the end in the playlist of every track."""
+
+    async def has_ended() -> bool:
+        playlists = [await fetch_playlist(cluster, track, stream) for track in await list_track_names(cluster, stream)]
+        return bool(playlists) and all("#EXT-X-ENDLIST" in playlist for playlist in playlists)
+
+    await cluster.wait_until_drained()
+    require_success(await cluster.send_to_origin(f"/v1/streams/{stream}/end", "POST"), "end")
+    if not await wait_until(has_ended, 15):
+        raise RuntimeError("a playlist has no EXT-X-ENDLIST 15 s after the end")
+
+
+def count_segment_samples(segment: PublishedSegment) -> int:
+    return sum(struct.unpack_from(">I", trun, 4)[0] for trun in list_boxes(segment.body, b"trun"))
+
+
+def get_declared_width(segment: PublishedSegment) -> int:
+    """Returns the width in the sample entry of the segment's initialization section."""
+    entry = split_boxes(list_boxes(segment.init, b"stsd")[0][8:])[0][1]
+    return struct.unpack_from(">H", entry, 24)[0]
+
+
+def get_start_s(segment: PublishedSegment) -> float:
+    return int.from_bytes(list_boxes(segment.body, b"tfdt")[0][4:], "big") / read_timescale(segment.init)
+
+
+def describe_segments(segments: list[PublishedSegment]) -> str:
+    """Returns each segment as START_S/SAMPLE_COUNT or "gap", and "|" for a discontinuity."""
+    words = []
+    for previous, segment in zip([None, *segments], segments):
+        words += ["|"] * bool(previous and previous.discontinuity != segment.discontinuity)
+        words.append("gap" if segment.is_gap else f"{get_start_s(segment):.1f}/{count_segment_samples(segment)}")
+    return " ".join(words)

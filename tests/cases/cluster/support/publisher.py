@@ -13,6 +13,12 @@ from .playlist import PARTS_PER_SEGMENT
 PART_DURATION_S = 1 / 3
 
 
+def format_part_query(position: int) -> str:
+    """Returns the path and the query of a part, in segments of exactly 2 s."""
+    msn, part = divmod(position, PARTS_PER_SEGMENT)
+    return f"{msn}/{part}?duration_us={333_334 if part < 2 else 333_333}&independent={int(part == 0)}&last={int(part == 5)}"
+
+
 @dataclass
 class Upload:
     body: bytes
@@ -100,16 +106,12 @@ class Publisher:
     def get_track_path(self, track: str) -> str:
         return f"/live/{self.stream}/{self.epoch}/{track}/"
 
-    def format_part_query(self, position: int) -> str:
-        msn, part = divmod(position, PARTS_PER_SEGMENT)
-        return f"{msn}/{part}?duration_us={333_334 if part < 2 else 333_333}&independent={int(part == 0)}&last={int(part == 5)}"
-
     async def publish_part(self, track: str) -> bool:
         position = self.live_positions[track] + 1
         upload = self.uploads[track][position] = Upload(
             self.create_body(track, position), self.inits[track], get_time()
         )
-        response = await self.send_ingest(f"/tracks/{track}/parts/{self.format_part_query(position)}", body=upload.body)
+        response = await self.send_ingest(f"/tracks/{track}/parts/{format_part_query(position)}", body=upload.body)
         if not response.is_success:
             self.cluster.add_violation(
                 "ingest",
@@ -131,7 +133,7 @@ class Publisher:
                 }
                 self.uploads[track].update(uploads)
                 body = b"".join(
-                    f"{self.format_part_query(position)} {len(upload.body)}\n".encode() + upload.body
+                    f"{format_part_query(position)} {len(upload.body)}\n".encode() + upload.body
                     for position, upload in uploads.items()
                 )
                 response = await self.send_ingest(f"/tracks/{track}/parts", "POST", body)

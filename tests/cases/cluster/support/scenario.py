@@ -8,7 +8,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from .environment import BINARY, SetupError
+from .environment import BINARY
+from .namespaces import build_namespace_prefix
 
 
 @contextlib.contextmanager
@@ -66,9 +67,7 @@ def run_scenario(directory: Path, text: str, *arguments, on_start=lambda process
     """Runs the scenario `text`. `on_start` is called with the harness's process."""
     path, stdout_path, stderr_path = (directory / name for name in ("scenario.toml", "stdout", "stderr"))
     path.write_text(text)
-    prefix = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$0" "$@"']
-    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
-        raise SetupError("cannot create a network namespace")
+    prefix = build_namespace_prefix()
     command = [*prefix, BINARY, "scenario", path, "--output-dir", directory / "output", "--json", *arguments]
     with open(stdout_path, "w") as stdout, open(stderr_path, "w") as stderr:
         process = subprocess.Popen(command, stdout=stdout, stderr=stderr)

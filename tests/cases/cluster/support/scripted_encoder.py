@@ -6,35 +6,49 @@ import re
 import struct
 from dataclasses import dataclass, field
 
-from .boxes import build_box
+from .boxes import build_box, build_track_init
 from .environment import HOST, create_run_path, get_time
 from .gateway import GatewayCluster
 
 TIMESCALE = 90_000
 SEGMENT_DURATION_S = 2
 TAG_PATTERN = re.compile(rb"<(\w+):([\w-]+):(\d+):(\d+)>")
+VIDEO_CODECS = ("avc1", "hvc1")
+CODEC_BOXES = {
+    "avc1": build_box(b"avcC", bytes([1, 0x64, 0, 0x1E])),
+    "hvc1": build_box(b"hvcC", bytes([1, 1, 0x60, 0, 0, 0, 0x90, 0, 0, 0, 0, 0, 93])),
+    "Opus": build_box(b"dOps", bytes([0, 2]), bytes(9)),
+}
+
+
+def build_codec_init(codec: str, width=320, timescale=TIMESCALE, language="und") -> bytes:
+    """`codec` is a key of CODEC_BOXES."""
+    if codec in VIDEO_CODECS:
+        handler, fields = b"vide", [bytes(24), struct.pack(">HH", width, 180), bytes(50)]
+    else:
+        handler, fields = b"soun", [bytes(16), struct.pack(">HH", 2, 16), bytes(8)]
+    return build_track_init(handler, build_box(codec.encode(), *fields, CODEC_BOXES[codec]), timescale, language)
 
 
 def build_init(track: str, width=320) -> bytes:
     """Returns an H.264 initialization section, or an Opus one if `track` starts with "audio"."""
-    if track.startswith("audio"):
-        handler = b"soun"
-        entry = build_box(
-            b"Opus", bytes(16), struct.pack(">HH", 2, 16), bytes(8), build_box(b"dOps", bytes([0, 2]), bytes(9))
+    return build_codec_init("Opus" if track.startswith("audio") else "avc1", width)
+
+
+def build_sample_fragment(start_s: float, duration_s: float, sample: bytes) -> bytes:
+    """Returns a fragment whose only sample is `sample`."""
+    start_ticks, end_ticks = round(start_s * TIMESCALE), round((start_s + duration_s) * TIMESCALE)
+
+    def build_moof(data_offset: int) -> bytes:
+        traf = build_box(
+            b"traf",
+            build_box(b"tfhd", struct.pack(">II", 0x20000, 1)),
+            build_box(b"tfdt", struct.pack(">IQ", 1 << 24, start_ticks)),
+            build_box(b"trun", struct.pack(">5I", 0x301, 1, data_offset, end_ticks - start_ticks, len(sample))),
         )
-    else:
-        handler = b"vide"
-        entry = build_box(
-            b"avc1", bytes(24), struct.pack(">HH", width, 180), bytes(50), build_box(b"avcC", bytes([1, 0x64, 0, 0x1E]))
-        )
-    media = build_box(
-        b"mdia",
-        build_box(b"mdhd", bytes(12), struct.pack(">IIHH", TIMESCALE, 0, 0x55C4, 0)),
-        build_box(b"hdlr", bytes(8), handler, bytes(13)),
-        build_box(b"minf", build_box(b"stbl", build_box(b"stsd", struct.pack(">II", 0, 1), entry))),
-    )
-    extends = build_box(b"mvex", build_box(b"trex", struct.pack(">6I", 0, 1, 1, 0, 0, 0)))
-    return build_box(b"ftyp", b"cmfc", bytes(4)) + build_box(b"moov", build_box(b"trak", media), extends)
+        return build_box(b"moof", build_box(b"mfhd", bytes(8)), traf)
+
+    return build_moof(len(build_moof(0)) + 8) + build_box(b"mdat", sample)
 
 
 def build_fragment(start_ticks: int, duration_ticks: int, is_key_frame: bool, payload: bytes) -> bytes:

@@ -5,9 +5,9 @@ import random
 
 from .client import Client, Response
 from .cluster import Cluster
-from .environment import get_time
+from .environment import get_time, log_event
 from .playlist import PARTS_PER_SEGMENT, Playlist, parse_playlist
-from .publisher import Publisher
+from .publisher import PART_DURATION_S, Publisher
 
 
 def check_media(cluster: Cluster, edge: str, path: str, response: Response, expected: bytes) -> bool:
@@ -192,3 +192,40 @@ def summarize_viewers(viewers, start=0.0, end=float("inf")) -> dict:
         if failures
         else None,
     }
+
+
+def require_uninterrupted_playback(cluster, viewers, label: str, start: float, end=float("inf")) -> None:
+    """For viewers whose edge is healthy and has a path: no refusal, and no part later than 4 part durations."""
+    summary = summarize_viewers(viewers, start, end)
+    log_event(f"{label}: {summary}")
+    if summary["failures"] or summary["max_delay_s"] > 4 * PART_DURATION_S + 0.05 or not summary["parts"]:
+        cluster.add_violation("interruption", f"{label}: {summary}")
+
+
+async def read_back_parts(publisher: Publisher, edge: str, sample_count=None) -> int:
+    """Fetches acknowledged parts, retrying each for 3 s. Returns the number that were not fetchable."""
+    cluster = publisher.cluster
+    uploads = [upload for track in publisher.uploads.values() for upload in track.values() if upload.acknowledged_at]
+    uploads = random.sample(uploads, min(sample_count or len(uploads), len(uploads)))
+    total_count, failures = len(uploads), []
+
+    async def read_uploads() -> None:
+        client = Client(cluster, cluster.ports[edge] + 1)
+        while uploads:
+            upload, deadline = uploads.pop(), get_time() + 3
+            while not check_media(
+                cluster, edge, upload.location, response := await client.send_request(upload.location), upload.body
+            ):
+                if get_time() > deadline or response.status == 404:
+                    failures.append(f"{upload.location} {response.describe()}")
+                    break
+                await asyncio.sleep(0.2)
+        client.close()
+
+    await asyncio.gather(*(read_uploads() for _ in range(16)))
+    cluster.counts["parts read back"] += total_count
+    if failures:
+        cluster.add_violation(
+            "unfetchable", f"{len(failures)} of {total_count} acknowledged parts at {edge}, for example {failures[0]}"
+        )
+    return len(failures)
