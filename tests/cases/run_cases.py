@@ -1,7 +1,8 @@
 """Runs the reproductions of cases.txt against real processes.
 
-LIVETIER names the binary (default: target/release/livetier). The exit status is 1 if the case of a fixed bug does not
-pass. The result of an open bug is only reported, because the cases run in real time.
+LIVETIER names the binary (default: target/release/livetier), and a variable such as LIVETIER_0_2_0 that of an earlier
+release. The exit status is 1 if the case of a fixed bug does not pass. The result of an open bug is only reported,
+because the cases run in real time.
 """
 
 import argparse
@@ -26,7 +27,6 @@ PROJECT_DIRECTORY = CASE_DIRECTORY.parents[1]
 PORTS_PER_JOB = 200
 MAX_DEFAULT_JOBS = 16
 TIMEOUT_S = 900
-PREVIOUS_VARIABLE = "LIVETIER_PREVIOUS"
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,7 @@ class Case:
     is_open: bool
     needs_root: bool
     needs_idle_machine: bool
+    release_variable: str | None  # Names the binary that the script gets as LIVETIER_PREVIOUS
     command: list[str]
 
     def describe_result(self, status: int | None) -> str:
@@ -46,8 +47,8 @@ class Case:
             return "an idle machine, and its identifier as an argument"
         if self.needs_root and os.geteuid() != 0:
             return "root"
-        if PREVIOUS_VARIABLE not in os.environ and PREVIOUS_VARIABLE in (CASE_DIRECTORY / self.command[0]).read_text():
-            return PREVIOUS_VARIABLE
+        if self.release_variable and self.release_variable not in os.environ:
+            return self.release_variable
         return None
 
 
@@ -55,9 +56,12 @@ def read_cases() -> list[Case]:
     rows = [shlex.split(line, comments=True) for line in (CASE_DIRECTORY / "cases.txt").read_text().splitlines()]
     cases = []
     for identifier, state, *command in filter(None, rows):
-        marker = command.pop(0) if command[0] in ("root", "idle") else None
+        markers = []
+        while re.fullmatch(r"root|idle|[\d.]+", command[0]):
+            markers.append(command.pop(0))
+        variable = next((f"LIVETIER_{marker.replace('.', '_')}" for marker in markers if marker[0].isdigit()), None)
         is_open = {"open": True, "fixed": False}[state]
-        cases.append(Case(identifier, is_open, marker == "root", marker == "idle", command))
+        cases.append(Case(identifier, is_open, "root" in markers, "idle" in markers, variable, command))
     return cases
 
 
@@ -77,11 +81,14 @@ def validate_cases(cases: list[Case]) -> None:
 
 def run_script(case: Case, base_port: int, has_run_names: bool, log_path: Path) -> int | None:
     """Returns the exit status, or None after TIMEOUT_S."""
+    environment = os.environ | {"AUDIT_BASE_PORT": str(base_port), "AUDIT_RUN_NAMES": str(int(has_run_names))}
+    if case.release_variable:
+        environment["LIVETIER_PREVIOUS"] = os.environ[case.release_variable]
     with log_path.open("w") as log_file:
         process = subprocess.Popen(
             [sys.executable, "-B", CASE_DIRECTORY / case.command[0], *case.command[1:]],
             cwd=PROJECT_DIRECTORY,
-            env=os.environ | {"AUDIT_BASE_PORT": str(base_port), "AUDIT_RUN_NAMES": str(int(has_run_names))},
+            env=environment,
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=subprocess.STDOUT,
