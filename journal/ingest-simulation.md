@@ -208,3 +208,26 @@ lost samples if anything else fails in it. It can hide an unrelated fault in suc
   would stamp a deletion too early after an idle time. [The present design](cluster-clock.md) does neither.
 - The simulation has no jumps of timestamps and at most six runs. Tests with real processes then found a freeze after a step
   of an encoder's clock, and a planner whose cost grew with thousands of stopped runs.
+
+## Ladders, late tracks, jumps and overlaps
+
+Testers stopped streams with inputs that the simulation lacked. From seed 1,000,000,000 on, runs now differ in their ladders, may name
+tracks by index, start one kind late, have epoch times on a grid of their own, jump forward, or use 4 s segments. From 2,000,000,000 on,
+they also overlap and step back. A second generator draws these, so the lower seeds keep their scenarios. Property 7 applies to all seeds.
+
+The checker had to learn three things. A sample keeps its presentation time, and an overlap may delay its decode time by one frame. A
+segment may declare the time of a jump. And a track is not owed if another final run lacks it, and has one that its own run lacks.
+Runs with a reused name get no irregularity, and runs beside a random planner no step back.
+
+| Seed | What it showed | Fix |
+|---|---|---|
+| 60001628 | A lost second video segment delayed the stream's creation beyond three target durations. | After 5 s with a hole, or 3 s in which only other tracks continue, the default limits apply. |
+| 1000003107 | A jump inside the first segment counted as its duration, and gave a target of 7 s. | An interval with a jump is not measured. |
+| 1000001417 | A jump hid that a run was steady, so its standby was taken for a restart. | Delays are compared across the jump. |
+| 1000004865 | A locked switch skipped up to a predicted boundary that no media had reached. | The published end bounds it. |
+| 1000004345 | A run without audio stayed selected, because the standby had one rendition less. | A run with both kinds is better. |
+| 1000002450 | One audio track became two, `stream1-audio` and `stream2`, so neither run had more tracks. | An alias is continued under the track's next name. |
+| 1000002029 | A run with regular 4 s uploads was overdue beside one with shorter ones. | Three equal pauses are no stall. |
+| 1000010140 | A standby with more tracks never took over, since its gateway sent the part before a key frame only with that frame. | The key frame is predicted by the clock. |
+| 40006168 (G78), 1000007656 | A locked standby with more tracks took over at once, and its video then waited for a key frame. | The selected run continues up to that key frame. |
+| 60000465 | The rest of a run was passed over for its restart, because one copy of it had arrived late. | The rest comes first. |

@@ -55,7 +55,8 @@ fn delayed_request_after_a_gateway_restart_opens_no_source() {
 fn seeds_that_have_failed_with_run_names_pass() {
     for seed in [
         10_004_944, 10_013_103, 10_045_435, 10_047_448, 10_048_998, 10_098_333, 10_099_621,
-        20_029_176, 30_020_671, 30_030_687, 33_005_666, 34_001_624, 40_018_522, 40_020_198,
+        20_029_176, 30_020_671, 30_030_687, 33_005_666, 34_001_624, 40_006_168, 40_018_522,
+        40_020_198,
     ] {
         let violation = run_seed(seed, true, Scope::All, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");

@@ -235,7 +235,7 @@ fn standby_with_more_tracks_and_rare_key_frames_stops_nothing() {
         let fixture = run_encoders(&[active, standby], 40);
         let description = fixture.describe_track("v0");
         assert_eq!(description.contains('B'), interval_s == 8, "{description}");
-        let max_skip_us = if is_locked { 2_500_000 } else { 400_000 };
+        let max_skip_us = 400_000;
         assert!(
             measure_skip_us(&fixture, "v0") <= max_skip_us,
             "{description}"

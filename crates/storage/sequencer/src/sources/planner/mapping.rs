@@ -59,20 +59,20 @@ pub(in crate::sources) fn map_tracks<'a>(
         })
     };
     // A detached cursor can come from an earlier source on the same timeline, with another ladder.
-    let is_assigned = |name: &str, id| {
+    let is_assigned = |name: &str, id, is_attached| {
         let cursor = publication.and_then(|publication| publication.cursors.get(&id));
         cursor.is_some_and(|cursor| {
             let published_us = source.tracks[name].published_until_us;
-            cursor.source_track == name
+            (cursor.source_track.as_str(), cursor.is_attached) == (name, is_attached)
                 && (cursor.is_attached || published_us == Some(cursor.last.last_sample.time_us))
         })
     };
     let is_match = |rank, name: &str, new: &TrackDefinition, id: TrackId| {
         let old = &tracks[usize::from(id)];
         match rank {
-            0 => is_assigned(name, id) && is_same_codec(old, new),
-            1 => old.name == name && is_same_content(old, new),
-            2 => {
+            0 | 1 => is_assigned(name, id, rank == 0) && is_same_codec(old, new),
+            2 => old.name == name && is_same_content(old, new),
+            3 => {
                 is_same_content(old, new)
                     && (&old.resolution, &old.language) == (&new.resolution, &new.language)
                     && (has_shifted(name) || has_shifted(&old.name) || is_stale_alias(old))
@@ -84,7 +84,7 @@ pub(in crate::sources) fn map_tracks<'a>(
         BTreeMap::new(),
         Vec::from_iter(stream.definition.track_ids()),
     );
-    for rank in 0..4 {
+    for rank in 0..5 {
         for (name, recording) in &source.tracks {
             if !targets.contains_key(name.as_str())
                 && let Some(index) =
@@ -188,7 +188,11 @@ impl Planner<'_> {
         let mut cursors = grid.publication.cursors.iter();
         cursors.all(|(&track, cursor)| {
             let target = targets.get(cursor.source_track.as_str());
-            !cursor.is_attached || target.is_none_or(|target| *target == Target::Existing(track))
+            let own = Target::Existing(track);
+            !cursor.is_attached
+                || target.map_or(!targets.values().any(|other| *other == own), |target| {
+                    *target == own
+                })
         })
     }
 

@@ -3,6 +3,7 @@
 mod backlog;
 mod copies;
 mod dates;
+mod handover;
 mod limits;
 mod locked_switch;
 mod mapping;

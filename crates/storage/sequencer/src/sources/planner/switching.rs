@@ -6,7 +6,7 @@ use livetier_timeline::TrackKind;
 
 use super::{Decision, Planner, Target, map_tracks, timing::STUCK_BACKLOG_US};
 use crate::sources::{
-    Action, Source, StreamLimits,
+    Action, Source,
     continuation::{Overlap, find_overlap},
     publication::{FRAME_TOLERANCE_US, Grid, Step},
 };
@@ -138,31 +138,7 @@ impl<'a> Planner<'a> {
         }
         let mut better_sources = (self.list_recent_sources())
             .filter(|(_, other)| is_other(other) && self.has_more_tracks(other, selected));
-        better_sources.find_map(|(id, better)| {
-            if self.is_interchangeable(selected, better) && self.can_continue(grid, id, better) {
-                // Its video may need a key frame of its own, and the stream would wait for that.
-                let is_usable = self.is_copy(better, selected)
-                    || has_key_frame_within(
-                        better,
-                        &better.measure_key_frame_intervals(),
-                        self.inputs.max_segment_us,
-                    );
-                return is_usable.then(|| continue_with(grid, id));
-            }
-            // Stopping just before the other source's key frame neither repeats nor skips media.
-            (self.is_key_frame_near(better, FRAME_TOLERANCE_US)).then(|| Action::Deselect.into())
-        })
-    }
-
-    /// Whether the next key frame of `source` is expected within `duration_us` of its newest part. Until
-    /// two intervals are measured, the stream's segment duration counts as one.
-    pub(super) fn is_key_frame_near(&self, source: &Source, duration_us: i64) -> bool {
-        let mut intervals_us = source.measure_key_frame_intervals();
-        if intervals_us.len() < 2 {
-            let limits = StreamLimits::from(&*self.stream.definition);
-            intervals_us.push(limits.segment_duration_us.into());
-        }
-        has_key_frame_within(source, &intervals_us, duration_us)
+        better_sources.find_map(|better| self.plan_handover(grid, selected, better))
     }
 
     /// Whether `selected` has been silent for so long, or is so far behind, that `successor` should replace it.
@@ -245,19 +221,4 @@ pub(super) fn continue_with(grid: Grid, id: &str) -> Decision {
         rules: grid.publication.rules,
     }
     .into()
-}
-
-/// Whether one of `intervals_us` after the latest key frame of `source` ends within `duration_us` of its
-/// newest part, and not before. Audio can begin with any part.
-fn has_key_frame_within(source: &Source, intervals_us: &[i64], duration_us: i64) -> bool {
-    let recording = source.find_leading_track().map(|(_, recording)| recording);
-    let elapsed_us = recording.and_then(|recording| {
-        Some(recording.parts.back()?.end_us - recording.iter_key_frames_us().next()?)
-    });
-    let is_near = |interval_us: &i64| {
-        elapsed_us.is_some_and(|elapsed_us| {
-            (-FRAME_TOLERANCE_US..=duration_us).contains(&(interval_us - elapsed_us))
-        })
-    };
-    !source.has_video() || intervals_us.iter().any(is_near)
 }

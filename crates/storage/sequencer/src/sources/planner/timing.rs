@@ -2,8 +2,6 @@
 
 use std::cmp::Ordering;
 
-use livetier_timeline::TrackKind;
-
 use super::{Inputs, MAX_SEGMENT_US};
 use crate::sources::{
     GatewayReport, Recording, Source, continuation::MIN_EPOCH_TIME_US,
@@ -30,8 +28,6 @@ const MAX_BURST_PARTS: usize = 128;
 const MAX_SEARCHED_PARTS: usize = 1024;
 /// A capture time is estimated from the arrivals of this many parts or requests.
 const ESTIMATION_PART_COUNT: usize = 16;
-/// The next key frame is expected after one of this many recent intervals, which scene cuts vary.
-const KEY_FRAME_INTERVAL_COUNT: usize = 3;
 
 impl Inputs<'_> {
     /// Returns the time up to which the gateways have forwarded all that they got of `source`.
@@ -219,19 +215,6 @@ impl Source {
             .then_with(|| self.get_last_arrival_us().cmp(&other.get_last_arrival_us()))
     }
 
-    pub(super) fn has_video(&self) -> bool {
-        (self.tracks.values()).any(|track| track.description.kind == TrackKind::Video)
-    }
-
-    /// Returns the times between the latest key frames of the leading track.
-    pub(super) fn measure_key_frame_intervals(&self) -> Vec<i64> {
-        let recordings = self.find_leading_track().into_iter();
-        let times_us = recordings.flat_map(|(_, recording)| recording.iter_key_frames_us());
-        let times_us = Vec::from_iter(times_us.take(KEY_FRAME_INTERVAL_COUNT + 1));
-        let pairs_us = times_us.array_windows();
-        Vec::from_iter(pairs_us.map(|[later_us, earlier_us]| later_us - earlier_us))
-    }
-
     pub(super) fn get_takeover_delay_us(&self) -> i64 {
         i64::from(self.settings.takeover_delay_ms) * 1000
     }
@@ -354,12 +337,6 @@ impl Source {
 }
 
 impl Recording {
-    /// Iterates over the decode times of the recent key frames, newest first.
-    pub(super) fn iter_key_frames_us(&self) -> impl Iterator<Item = i64> {
-        let parts = self.parts.iter().rev().take(MAX_SEARCHED_PARTS);
-        (parts.filter(|part| part.independent)).map(|part| part.start_us)
-    }
-
     /// Estimates when the first sample of the part at `index` would have arrived without any delay.
     pub(super) fn estimate_start_capture(&self, index: usize) -> i64 {
         self.estimate_capture(index, ESTIMATION_PART_COUNT)
