@@ -1,30 +1,48 @@
-//! Receives SRT or RTMP, and pushes each connection to a gateway as one run of CMAF.
+//! Receives SRT or RTMP, and pushes it to a gateway as runs of CMAF.
 //!
-//! A listener yields an [`input::Input`] for each sender. `probe` finds its tracks, `outputs` chooses
-//! ffmpeg's options for them, `run` connects ffmpeg to `upload`, and that retries until a gateway has
-//! confirmed each fragment.
+//! A listener reads each sender's frames with `flv` or `ts`. `run_splitter` divides them into runs, and
+//! `feed` writes an [`input::Input`] for each. `probe` finds its tracks, `outputs` chooses ffmpeg's options
+//! for them, and `run` connects ffmpeg to `upload`. That holds each fragment in the `backlog` until a
+//! gateway has confirmed it.
 
+mod backlog;
+mod clock;
 mod engine;
+mod feed;
 mod flv;
+mod frame;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod gateway;
 mod input;
 mod listener;
 mod outputs;
 mod probe;
+mod progress;
+mod report;
 mod rtmp;
 mod run;
+mod run_splitter;
 mod srt;
+mod ts;
 mod upload;
+mod video;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 pub use listener::Listener;
-use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{
+    sync::{Semaphore, mpsc, watch},
+    task::JoinSet,
+    time::sleep,
+};
 use tokio_util::sync::CancellationToken;
 
-/// Runs that still upload after their sender has gone count too.
-const MAX_RUN_COUNT: usize = 8;
+/// Limits the runs whose ffmpeg is running.
+const MAX_CONVERTER_COUNT: usize = 8;
+/// No run starts while the earlier ones hold more.
+const MAX_BACKLOG_BYTES: usize = MAX_CONVERTER_COUNT * upload::MAX_QUEUED_BYTES;
 /// How long the uploads may take after a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -50,27 +68,42 @@ pub async fn run_bridge(
         .check_token()
         .await?;
     let (options, mut runs) = (Arc::new(options), JoinSet::new());
+    let backlog = watch::Sender::new(backlog::Backlog::default());
+    let converters = Arc::new(Semaphore::new(MAX_CONVERTER_COUNT));
     let (input_sender, mut inputs) = mpsc::channel(1);
-    let start_runs = async {
+    let sink = feed::InputSink {
+        inputs: input_sender,
+        decodes_video: options.encodes_ladder,
+        stop: stop.clone(),
+    };
+    let publish_inputs = async {
         while let Some(input) = inputs.recv().await {
             while runs.try_join_next().is_some() {}
-            if runs.len() < MAX_RUN_COUNT {
-                runs.spawn(run::publish_input(input, options.clone()));
+            if backlog.borrow().count_bytes() > MAX_BACKLOG_BYTES {
+                tracing::error!(
+                    "refused a sender, because over {MAX_BACKLOG_BYTES} bytes wait for a gateway"
+                );
+            } else if let Ok(permit) = converters.clone().try_acquire_owned() {
+                runs.spawn(run::Run::add(&input, &options, &backlog).publish_input(input, permit));
             } else {
-                tracing::error!("refused a sender, because {MAX_RUN_COUNT} runs are in progress");
+                tracing::error!(
+                    "refused a sender, because {MAX_CONVERTER_COUNT} runs are in progress"
+                );
             }
         }
+        runs.join_all().await;
+        Ok(())
     };
-    // Dropping the listener ends each input, so the runs finish by themselves.
+    // After a stop the listener ends each input, so the runs finish by themselves.
+    let publish = async { tokio::try_join!(listener.accept_inputs(sink), publish_inputs) };
+    let expire = async {
+        stop.cancelled().await;
+        sleep(DRAIN_TIMEOUT).await;
+    };
     tokio::select! {
-        result = listener.accept_inputs(input_sender) => result?,
-        () = start_runs => {}
-        () = stop.cancelled() => {}
+        result = publish => result.map(drop),
+        () = expire => bail!(
+            "no gateway confirmed the last media within {DRAIN_TIMEOUT:?} of the stop, so it is lost"
+        ),
     }
-    let is_drained = timeout(DRAIN_TIMEOUT, runs.join_all()).await.is_ok();
-    ensure!(
-        is_drained,
-        "no gateway confirmed the last media within {DRAIN_TIMEOUT:?} of the stop, so it is lost"
-    );
-    Ok(())
 }
