@@ -127,10 +127,10 @@ FAILOVER_MUTATIONS = [
         "",
     ),
     Mutation(
-        "a leader with slow links stays",
+        "followers wait for a leader with slow links",
         "replica/election.rs",
-        " || self.is_link_bottleneck()",
-        "",
+        "round_trip > limit",
+        "round_trip > limit && false",
     ),
     Mutation(
         "repeat appended proposals",
