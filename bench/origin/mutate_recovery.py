@@ -92,12 +92,6 @@ ORIGIN_MUTATIONS = [
         "now - period.last_at >= CONFIRMATION_TIMEOUT",
         "false",
     ),
-    Mutation(
-        "verify no file of the log",
-        "storage/consensus/src/disk/scrub.rs",
-        "take_frame(&mut encoded).is_none()",
-        "std::mem::take(&mut encoded).is_empty()",
-    ),
 ]
 
 SEQUENCER_MUTATIONS = [
@@ -140,6 +134,12 @@ SEQUENCER_MUTATIONS = [
 ]
 
 FILE_MUTATIONS = [
+    Mutation(
+        "verify no file of the log",
+        "storage/consensus/src/disk/scrub.rs",
+        "take_frame(&mut encoded).is_none()",
+        "std::mem::take(&mut encoded).is_empty()",
+    ),
     Mutation(
         "keep only the latest snapshot",
         "storage/consensus/src/disk/retention.rs",

@@ -18,4 +18,4 @@ Reads of up to `scrub_bytes_per_s` beside those of the parts. A leader whose log
 
 ## Test
 
-`corrupt_files_of_the_log_are_written_again_before_a_restart`.
+`corrupt_file_is_found_and_written_again` and `corrupt_files_of_the_log_are_written_again_before_a_restart`.

@@ -14,6 +14,7 @@ The followers apply the leader's own criterion. If both can lead, and the round 
 ms, an fsync and four times their own, they ignore its appends and candidacies, and leave its link out of the election
 timeout. In the simulation they have a new leader 1.1 to 1.2 s after the congestion begins, most of which the median of the
 round trips needs to rise.
+On real processes the slowest upload of four faults took 0.2 to 1.4 s.
 
 ## Cost
 
