@@ -20,6 +20,7 @@ const SEGMENT_MISSING = 1011;
  */
 export function addRecovery(player) {
   removePreloadHints(player);
+  avoidDeltasAfterDiscontinuity(player);
   addSteeringFallbacks(player);
   return crossAudioGaps(player);
 }
@@ -41,6 +42,30 @@ function removePreloadHints(player) {
         ).buffer;
       },
     );
+}
+
+/**
+ * With a delta playlist, Shaka can subtract the jump of the dates at a discontinuity again for each
+ * segment. So it gets full playlists for as long as they have a discontinuity.
+ * @param {any} player
+ */
+function avoidDeltasAfterDiscontinuity(player) {
+  let hasDiscontinuity = false;
+  const engine = player.getNetworkingEngine();
+  engine.registerResponseFilter(
+    (/** @type {number} */ type, /** @type {{ data: ArrayBuffer }} */ { data }) => {
+      const text = type === MANIFEST_REQUEST ? new TextDecoder().decode(data) : "";
+      // A delta that was already requested may have skipped it.
+      const isFull = text.includes("#EXTINF:") && !text.includes("#EXT-X-SKIP:");
+      hasDiscontinuity = text.includes("#EXT-X-DISCONTINUITY\n") || (hasDiscontinuity && !isFull);
+    },
+  );
+  engine.registerRequestFilter(
+    (/** @type {number} */ _type, /** @type {{ uris: string[] }} */ request) => {
+      if (hasDiscontinuity)
+        request.uris = request.uris.map((uri) => uri.replace(/(?<=[?&])_HLS_skip=\w+&?/, ""));
+    },
+  );
 }
 
 /**

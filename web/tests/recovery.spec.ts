@@ -14,7 +14,7 @@ test("dash.js seeks to the next period only from the end of its own", () => {
   expect(targets).toEqual([undefined, 165, 165, undefined]);
 });
 
-test("Shaka gets no hint, and can poll any pathway for steering", () => {
+test("Shaka gets no hint, no delta after a discontinuity, and can poll any pathway for steering", () => {
   const responseFilters: ((type: number, response: object) => void)[] = [];
   const requestFilters: ((type: number, request: object) => void)[] = [];
   const engine = {
@@ -30,6 +30,16 @@ test("Shaka gets no hint, and can poll any pathway for steering", () => {
   const urls = ["https://a.invalid/tv/live/final/", "https://b.invalid/live/final/"];
   filterPlaylist(urls.map((url) => `${url}0123456789abcdef/v0/live.m3u8`).join("\n"));
   expect(filterPlaylist('#EXTM3U\n#EXT-X-PRELOAD-HINT:URI="p1.m4s"\n')).toBe("#EXTM3U\n");
+  for (const [playlist, isDelta] of [
+    ["#EXT-X-SKIP:SKIPPED-SEGMENTS=1\n#EXT-X-DISCONTINUITY\n#EXTINF:2,\n", false],
+    ["#EXT-X-SKIP:SKIPPED-SEGMENTS=2\n#EXTINF:2,\n", false],
+    ["#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXTINF:2,\n", true],
+  ] as const) {
+    filterPlaylist(playlist);
+    const reload = { uris: ["live.m3u8?_HLS_skip=YES&_HLS_msn=3"] };
+    for (const filter of requestFilters) filter(0, reload);
+    expect(reload.uris).toEqual([`live.m3u8?${isDelta ? "_HLS_skip=YES&" : ""}_HLS_msn=3`]);
+  }
   const request = { uris: [`${urls[1]}steering.json?viewer=1`] };
   for (const filter of requestFilters) filter(8, request);
   expect(request.uris).toEqual([urls[1], urls[0]].map((url) => `${url}steering.json?viewer=1`));
