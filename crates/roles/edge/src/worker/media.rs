@@ -166,6 +166,11 @@ impl MediaStore {
         }
     }
 
+    /// Iterates over the streams of the growing segments that are in use.
+    pub fn iter_growing_streams(&self) -> impl Iterator<Item = Epoch> {
+        self.growing.iter().map(|key| key.epoch)
+    }
+
     /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
     pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
         self.assemblies

@@ -177,6 +177,12 @@ impl TrackService {
         self.release_probe_waiters(view, now, responder);
         self.media
             .handle_timeouts(self.confirmation.is_stale(now), now, responder);
+        // A response can outlast the time for which its request keeps a stream loaded.
+        for epoch in self.media.iter_growing_streams() {
+            if let Some(stream) = view.streams.get(&epoch) {
+                stream.report_demand(&self.relay, now);
+            }
+        }
     }
 
     fn retry_request(

@@ -1,11 +1,15 @@
 //! The first requests for streams that the edge has not loaded.
 
-use livetier_relay::{Priority, testing::build_definition};
+use livetier_edge::testing::RequestId;
+use livetier_relay::{Priority, read_clock, testing::build_definition};
 use livetier_sequencer::Command;
-use livetier_timeline::Epoch;
+use livetier_timeline::{Epoch, StreamDefinition};
 use reqwest::Version;
 
-use crate::fixture::{TestEdge, create_part};
+use crate::{
+    fixture::{STREAM, TestEdge, create_part},
+    playback::Playback,
+};
 
 test_both_versions!(
     first_request_of_any_kind_finds_its_stream,
@@ -90,4 +94,32 @@ async fn name_of_an_unloaded_stream_follows_its_deletion_and_creation(version: V
         assert!(text.contains(&epoch.to_string()), "{text}");
         delete_stream();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_stays_loaded_while_its_growing_segment_is_sent() {
+    let definition = StreamDefinition {
+        target_duration_s: 12,
+        ..build_definition(1)
+    };
+    let mut playback = Playback::start_with_definition(false, definition).await;
+    let other = (playback.upstream).create_stream("other", build_definition(1));
+    let id = RequestId {
+        connection: 0,
+        stream: 1,
+    };
+    let target = format!("/live/{STREAM}/{}/v0/s20.m4s", playback.epoch);
+    playback.edge.send_request(id, &target, read_clock());
+    for _ in 0..6 {
+        for _ in 0..160 {
+            playback.relay.request_stream(other);
+            playback.advance_time(50).await;
+        }
+        (playback.upstream).publish_next_part(STREAM, "v0", create_part(0));
+    }
+    for _ in 0..20 {
+        playback.advance_time(50).await;
+    }
+    let (_, response) = playback.edge.poll_response().unwrap();
+    assert_eq!(response.body.len(), 6 * create_part(0).len());
 }

@@ -176,10 +176,22 @@ impl HistoryLoader {
         let selected_tracks = selection
             .iter_streams()
             .filter_map(|epoch| timeline.get_stream(epoch))
-            .flat_map(iter_track_keys);
-        let requested = self.requested_tracks.iter().copied().chain(selected_tracks);
+            .flat_map(iter_track_keys)
+            .filter(|&key| find_request(key).is_some());
+        // A live viewer needs only the newest page, so every track gets that before any gets another.
+        let mut requested =
+            Vec::from_iter(self.requested_tracks.iter().copied().chain(selected_tracks));
+        requested.sort_by_key(|&(epoch, track)| {
+            let loaded_count =
+                (timeline.get_track(epoch, track)).map(|track| track.segments().len());
+            (
+                !self.requested_tracks.contains(&(epoch, track)),
+                loaded_count,
+            )
+        });
         let background = timeline.streams().flat_map(iter_track_keys);
         let requests = requested
+            .into_iter()
             .map(|key| (key, MAX_REQUESTED_PAGES))
             .chain(background.map(|key| (key, MAX_BACKGROUND_PAGES)))
             .filter_map(|(key, limit)| Some((key, find_request(key)?, limit)));
@@ -238,4 +250,38 @@ impl PendingPage {
 pub(super) fn iter_track_keys(stream: &Stream) -> impl Iterator<Item = TrackKey> {
     let tracks = stream.definition.track_ids();
     tracks.map(|track| (stream.epoch, track))
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_timeline::TrackId;
+
+    use super::*;
+    use crate::testing::{ScriptedUpstream, build_definition};
+
+    #[test]
+    fn every_track_gets_its_first_page_before_any_gets_another() {
+        let (upstream, now) = (ScriptedUpstream::new(), Instant::now());
+        let mut selection = StreamSelection::default();
+        for index in 0..=MAX_REQUESTED_PAGES {
+            let name = format!("stream-{index}");
+            selection.record_request(upstream.create_stream(&name, build_definition(1)), now);
+            for _ in 0..6 * 60 {
+                upstream.publish_next_part(&name, "v0", "part".into());
+            }
+        }
+        let state = upstream.copy_state();
+        let mut tail = state.timeline().to_tail();
+        let epochs = Vec::from_iter(selection.iter_streams());
+        for &epoch in &epochs[..MAX_REQUESTED_PAGES] {
+            let track = tail.get_track_mut(epoch, TrackId(0)).unwrap();
+            let source = state.timeline().get_track(epoch, TrackId(0)).unwrap();
+            let page = source.get_history(track.get_missing_history().unwrap().end, 1);
+            assert_eq!(track.prepend_history(page), 1);
+        }
+        let mut loader = HistoryLoader::default();
+        loader.add_pages(ClusterId(1), &tail, &selection, now);
+        let last_key = (epochs[MAX_REQUESTED_PAGES], TrackId(0));
+        assert!(loader.pending_pages.contains_key(&last_key));
+    }
 }
