@@ -59,6 +59,7 @@ impl ReplicatedState {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use livetier_consensus::{Replica, ReplicaId};
     use rmpv::Value;
 
     use super::*;
@@ -130,6 +131,59 @@ mod tests {
                     [live, old].map(|encoded| livetier_encoding::decode(&encoded).unwrap());
                 assert_includes(&live, &old, "state");
             }
+        }
+    }
+
+    /// The files are those of a cluster of commit c4b66b60 with a direct writer, redundant encoders, subtitles,
+    /// events and a restart of all origins. One origin kept its whole log, and another wrote the snapshots.
+    #[test]
+    fn log_of_release_0_3_0_replays_to_its_snapshot_from_any_start() {
+        let [log, first, last] = [
+            &include_bytes!("release_0_3_0/log.v3.zst")[..],
+            include_bytes!("release_0_3_0/first-snapshot.v3.zst"),
+            include_bytes!("release_0_3_0/last-snapshot.v3.zst"),
+        ]
+        .map(|compressed| zstd::decode_all(compressed).unwrap());
+        let [first, last] = [first, last].map(|file| Snapshot::decode(&file).unwrap());
+        let expected = ReplicatedState::from_snapshot(&last).unwrap();
+        assert_eq!(expected.sequencer.timeline().streams().len(), 3);
+        for mut state in [
+            ReplicatedState::default(),
+            ReplicatedState::from_snapshot(&first).unwrap(),
+        ] {
+            let mut replica =
+                Replica::new(ReplicaId::First, 1, &log, state.applied, &state.branches);
+            replica.restore_commit(last.last);
+            while let Some((id, entry)) = replica.take_committed() {
+                state.apply_entry(id, &entry, &mut Vec::new()).unwrap();
+            }
+            let snapshot = state.into_snapshot();
+            assert_eq!(
+                (snapshot.last, snapshot.state[0]),
+                (last.last, last.state[0])
+            );
+            let [live, old, reloaded] = [&snapshot, &last, &expected.clone().into_snapshot()]
+                .map(|snapshot| livetier_encoding::decode(&snapshot.state[1..]).unwrap());
+            // Release 0.3.0 needs each of its fields in the snapshot of an upgraded peer.
+            assert_has_fields(&live, &old, "state");
+            // A new field must have the value that it gets from a snapshot of that release.
+            assert_has_fields(&reloaded, &live, "reloaded");
+        }
+    }
+
+    fn assert_has_fields(live: &Value, old: &Value, path: &str) {
+        match (live, old) {
+            (Value::Map(live), Value::Map(old)) => {
+                for (key, old) in old {
+                    let path = format!("{path}.{key}");
+                    let (_, live) = live.iter().find(|(other, _)| other == key).expect(&path);
+                    assert_has_fields(live, old, &path);
+                }
+            }
+            (Value::Array(live), Value::Array(old)) if live.len() == old.len() => {
+                (live.iter().zip(old)).for_each(|(live, old)| assert_has_fields(live, old, path))
+            }
+            _ => assert_eq!(live, old, "{path}"),
         }
     }
 }

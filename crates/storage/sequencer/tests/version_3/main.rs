@@ -95,3 +95,8 @@ fn replay_file(compressed: &[u8]) {
 fn media_and_events_of_release_0_3_0_keep_their_records_and_their_state() {
     replay_file(include_bytes!("media.zst"));
 }
+
+#[test]
+fn subtitles_of_release_0_3_0_keep_their_records_and_their_state() {
+    replay_file(include_bytes!("text.zst"));
+}
