@@ -1,6 +1,6 @@
 //! The encoder runs that have sent media to a stream, and their spooled fragments.
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::BTreeMap, ops::Range};
 
 use livetier_cmaf::MAX_FRAGMENT_BYTES;
 use livetier_sequencer::sources::{SourceState, format_derived_prefix};
@@ -8,7 +8,7 @@ use livetier_sequencer::sources::{SourceState, format_derived_prefix};
 use super::{
     clock::TimeShift,
     cutter::{Grid, MIN_FRAGMENT_US, TARGET_MARGIN_US},
-    disk::{Disk, compute_hash},
+    disk::compute_hash,
     spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment, WRITE_DELAY_US},
     track::{Relation, Track},
     types::{CallId, Context},
@@ -56,9 +56,8 @@ pub(crate) struct Source {
 }
 
 impl Sources {
-    /// Loads the spool. Also returns the number of corrupt files.
-    pub fn load(disk: &dyn Disk, gateway: &str, shifts: &[TimeShift]) -> io::Result<(Self, usize)> {
-        let (mut spool, corrupt_count) = Spool::load(disk)?;
+    /// Assigns the fragments of a loaded spool to their sources.
+    pub fn new(mut spool: Spool, gateway: &str, shifts: &[TimeShift]) -> Self {
         for info in spool.list_infos_mut().filter(|info| !info.is_corrected) {
             if let Some(shift) = shifts.iter().find(|shift| shift.covers(info.arrived_at_us)) {
                 shift.apply_to_arrival(&mut info.arrived_at_us);
@@ -72,7 +71,7 @@ impl Sources {
         for id in ids {
             sources.attach_fragment(id, gateway);
         }
-        Ok((sources, corrupt_count))
+        sources
     }
 
     pub fn find_track(&self, source: &str, track: &str) -> Option<&Track> {
@@ -335,7 +334,7 @@ impl Sources {
     }
 
     /// Adds a spooled fragment to its track, or to a fork of its source if it conflicts there.
-    fn attach_fragment(&mut self, id: FragmentId, gateway: &str) {
+    pub fn attach_fragment(&mut self, id: FragmentId, gateway: &str) {
         while let Some(SpooledFragment { info, .. }) = self.spool.find_fragment_mut(id) {
             let tracks = &mut get_source(&mut self.sources, info).tracks;
             let (track, _) = tracks.entry(info.track.clone()).or_default();

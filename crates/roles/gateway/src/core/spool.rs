@@ -11,10 +11,9 @@ use livetier_cmaf::{Fragment, InitSection};
 use livetier_sequencer::sources::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use super::spool_file::FileBuilder;
 use super::{
     disk::{self, Disk, DiskOperation, DiskReply, DiskRequest},
-    spool_file::{EXTENSION, FileEntry, FileIndex, MAX_FILE_FRAGMENTS},
+    spool_file::{EXTENSION, FileBuilder, FileEntry, FileIndex, MAX_FILE_FRAGMENTS},
 };
 use crate::failure::{Failure, FailureReason};
 
@@ -133,26 +132,31 @@ impl Spool {
         let mut spool = Self::default();
         let files = disk::load_files(disk, EXTENSION, |name| FileIndex::read(disk, name))?;
         for (name, index) in files.values {
-            let mut file = SpoolFile::new(index, FileState::Idle);
-            for FileEntry { id, info, .. } in &file.index.entries {
-                spool.next_id = spool.next_id.max(id.saturating_add(1));
-                // A write that was reported as failed may have left a copy.
-                if spool.fragments.contains_key(id) {
-                    file.pending_count -= 1;
-                    continue;
-                }
-                let fragment = SpooledFragment {
-                    is_confirmed: true,
-                    file: Some(name.clone()),
-                    ..SpooledFragment::new(info.clone(), None)
-                };
-                spool.fragments.insert(*id, fragment);
-            }
-            spool.file_bytes += file.index.count_bytes();
-            spool.files.insert(name.clone(), file);
-            spool.remove_unused_file(&name);
+            spool.insert_stored_file(&name, index);
         }
         Ok((spool, files.corrupt_count))
+    }
+
+    /// Adds the fragments of a file that an earlier process has written.
+    pub fn insert_stored_file(&mut self, name: &str, index: FileIndex) {
+        let mut file = SpoolFile::new(index, FileState::Idle);
+        for FileEntry { id, info, .. } in &file.index.entries {
+            self.next_id = self.next_id.max(id.saturating_add(1));
+            // A write that was reported as failed may have left a copy.
+            if self.fragments.contains_key(id) {
+                file.pending_count -= 1;
+                continue;
+            }
+            let fragment = SpooledFragment {
+                is_confirmed: true,
+                file: Some(name.into()),
+                ..SpooledFragment::new(info.clone(), None)
+            };
+            self.fragments.insert(*id, fragment);
+        }
+        self.file_bytes += file.index.count_bytes();
+        self.files.insert(name.into(), file);
+        self.remove_unused_file(name);
     }
 
     /// Adds a fragment that goes to disk at the running time `write_at_us`.

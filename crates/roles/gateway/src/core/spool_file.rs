@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     disk::{self, Disk},
+    old_spool::decode_part,
     spool::{FRAGMENT_OVERHEAD_BYTES, FragmentId, FragmentInfo, Media},
 };
 
@@ -23,6 +24,9 @@ const MAX_FILE_BYTES: usize = 4 << 20;
 #[serde(default)]
 pub(crate) struct FileIndex {
     pub entries: Vec<FileEntry>,
+    /// Present if the file is a part of format version 1 or 2, which has no index of its own.
+    #[serde(skip)]
+    old_section: Option<Arc<InitSection>>,
 }
 
 /// A fragment, with the positions of its bytes and of its section's in the file's payload.
@@ -59,12 +63,40 @@ impl FileIndex {
         }
     }
 
+    /// Describes a part of format version 1 or 2 that has the section `init`.
+    pub fn for_old_part(
+        init: Arc<InitSection>,
+        fragments: impl Iterator<Item = (FragmentId, FragmentInfo)>,
+    ) -> Self {
+        let mut length = 0;
+        let entries = fragments.map(|(id, info)| {
+            length += info.length;
+            FileEntry {
+                id,
+                bytes: length - info.length..length,
+                info,
+                section: 0..0,
+                hashes: None,
+            }
+        });
+        Self {
+            entries: entries.collect(),
+            old_section: Some(init),
+        }
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.count_media_bytes() + self.entries.len() * FRAGMENT_OVERHEAD_BYTES
     }
 
     /// Returns the fragments that are intact in the file's `bytes`.
     pub fn decode_fragments(&self, bytes: &Bytes) -> BTreeMap<FragmentId, Media> {
+        if let Some(init) = &self.old_section {
+            let ids = self.entries.iter().map(|entry| entry.id);
+            return ids
+                .zip(decode_part(bytes, init).unwrap_or_default())
+                .collect();
+        }
         let payload = disk::decode_payload(bytes);
         let is_intact = payload.is_ok();
         let payload = payload.unwrap_or_else(|_| {
@@ -122,10 +154,6 @@ impl FileBuilder {
             hashes: Some(hashes.into()),
         });
         true
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.index.entries.is_empty()
     }
 
     /// Returns the file's name, chunks and index.

@@ -14,11 +14,11 @@ use super::{
     disk::{self, Disk, DiskReply},
     forwarder::{CallKind, Forwarder},
     monitor::Monitor,
-    old_spool::convert_old_spool,
+    old_spool::OldSpool,
     request::{Request, Target},
     runs::Runs,
     sources::Sources,
-    spool::{DiskFailure, FragmentInfo},
+    spool::{DiskFailure, FragmentInfo, Spool},
     state_file::StateFile,
     types::{Action, CallError, CallId, Context, RequestId, Settings, Time, Usage},
 };
@@ -43,6 +43,7 @@ pub struct Stream {
     next_request: RequestId,
     runs: Runs,
     sources: Sources,
+    old_spool: OldSpool,
     forwarder: Forwarder,
     monitor: Monitor,
     actions: VecDeque<Action>,
@@ -85,12 +86,14 @@ impl Stream {
     /// Loads the stream `name` from `disk`, which may be empty.
     pub fn load(name: &str, settings: Settings, disk: &dyn Disk, time: Time) -> io::Result<Self> {
         disk::load_files(disk, "tmp", |name| disk.remove_file(name))?;
-        let unusable_count = convert_old_spool(disk)?;
         let (clock_file, stored_clock) = StateFile::load::<StoredClock>(disk, CLOCK_FILE)?;
-        let runs = Runs::load(disk)?;
-        let (sources, corrupt_count) =
-            Sources::load(disk, &settings.gateway, &stored_clock.shifts)?;
-        let arrivals = (sources.spool.list_fragments()).map(|(_, next)| next.info.arrived_at_us);
+        let mut runs = Runs::load(disk)?;
+        let (mut spool, corrupt_count) = Spool::load(disk)?;
+        let (old_spool, unusable_count) =
+            OldSpool::load(disk, &settings.gateway, &mut spool, &mut runs)?;
+        let sources = Sources::new(spool, &settings.gateway, &stored_clock.shifts);
+        let infos = (sources.spool.list_fragments()).map(|(_, next)| &next.info);
+        let arrivals = (infos.chain(old_spool.iter_waiting_parts())).map(|info| info.arrived_at_us);
         let latest_us = (arrivals.chain(runs.find_latest_time_us())).fold(0, i64::max);
         let mut stream = Self {
             name: name.into(),
@@ -101,6 +104,7 @@ impl Stream {
             next_request: 0,
             runs,
             sources,
+            old_spool,
             forwarder: Forwarder::default(),
             monitor: Monitor::default(),
             actions: VecDeque::new(),
@@ -173,7 +177,12 @@ impl Stream {
         if let Some((call, status)) = call.zip(result.ok())
             && let CallKind::Lookup { run } = call.kind
         {
-            (self.runs.named).restore_run(&run, &status, self.clock.get_time_us(time));
+            if (self.old_spool.iter_waiting_parts()).any(|info| info.source == call.source) {
+                let gateway = &self.settings.gateway;
+                (self.old_spool).insert_waiting_parts(&status, &mut self.sources, gateway);
+            } else {
+                (self.runs.named).restore_run(&run, &status, self.clock.get_time_us(time));
+            }
         }
         self.handle_timeout(time);
     }
@@ -208,7 +217,10 @@ impl Stream {
     pub fn poll_action(&mut self) -> Option<Action> {
         (self.actions.pop_front())
             .or_else(|| self.sources.warnings.pop().map(Action::Report))
-            .or_else(|| self.sources.spool.requests.pop().map(Action::Disk))
+            .or_else(|| {
+                let request = (self.old_spool).poll_request(&mut self.sources.spool, &self.runs);
+                request.map(Action::Disk)
+            })
     }
 
     pub fn get_usage(&self) -> Usage {
@@ -298,13 +310,15 @@ impl Stream {
         let context = create_context(&self.settings, &self.clock, &self.forwarder, time);
         let (running_us, is_idle) = (time.running_us, self.is_idle(&context));
         let requests = self.requests.values();
+        let waiting_part = self.old_spool.iter_waiting_parts().next();
         self.forwarder.held_since_us = (requests
             .filter_map(|request| request.find_held_arrival_us(&self.runs)))
         .chain(self.runs.fixed.find_waiting_time_us())
+        .chain(waiting_part.map(|info| info.arrived_at_us))
         .min();
         (self.forwarder.clock_step_us).clone_from(&self.clock.step_us);
         // A request about a source fixes its start, which needs the cluster clock.
-        if is_synchronized {
+        if is_synchronized && waiting_part.is_none() {
             let may_fill_hole = |hole_us: Range<i64>, next: &FragmentInfo| {
                 (self.requests.values()).any(|request| request.may_fill_hole(&hole_us, next))
             };
@@ -323,7 +337,8 @@ impl Stream {
         if is_synchronized && running_us >= self.lookup_at_us {
             let lookups =
                 (self.requests.values()).filter_map(|request| request.find_lookup(&self.runs));
-            for lookup in lookups {
+            let old_lookup = waiting_part.map(|info| (info.source.as_str(), info.source.clone()));
+            for lookup in lookups.chain(old_lookup) {
                 self.lookup_at_us = running_us + LOOKUP_INTERVAL_US;
                 (self.actions).extend(self.forwarder.start_lookup(&self.name, lookup, &context));
             }
@@ -355,6 +370,7 @@ impl Stream {
     fn is_idle(&self, context: &Context) -> bool {
         let timeout_us = IDLE_TARGET_DURATIONS * context.get_target_duration_us();
         self.sources.spool.list_fragments().len() == 0
+            && self.old_spool.iter_waiting_parts().next().is_none()
             && self.input_at_us < Some(context.running_us - timeout_us)
     }
 

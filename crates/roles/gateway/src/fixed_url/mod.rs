@@ -102,6 +102,8 @@ pub(crate) struct RestoredPosition {
     pub end_us: i64,
     pub arrived_at_us: i64,
     pub segment_number: Option<u64>,
+    /// What was added to the encoder's decode times, if that is known. `end_us` is without it.
+    pub shift_us: Option<i64>,
 }
 
 impl FixedUrlRuns {
@@ -113,7 +115,10 @@ impl FixedUrlRuns {
         start_time: Option<&str>,
         tracks: Vec<(String, InitSection, Option<RestoredPosition>)>,
     ) -> Self {
-        let mut runs = Self::default();
+        let mut runs = Self {
+            is_changed: true,
+            ..Self::default()
+        };
         let run = Run {
             source: id.into(),
             began_at_us,
@@ -127,9 +132,11 @@ impl FixedUrlRuns {
                 .insert(track.clone(), SectionFile::new("", &init));
             let id = runs.state.add_sender(&track, Some(init), began_at_us);
             let sender = runs.state.get_sender_mut(id);
+            sender.is_observed = false;
             if let Some(position) = position {
                 let (at_us, end_us) = (position.arrived_at_us, position.end_us);
-                sender.run = Some(run_id);
+                (sender.run, sender.shift_us) = (Some(run_id), position.shift_us.unwrap_or(0));
+                sender.has_unknown_shift = position.shift_us.is_none();
                 sender.timeline = Timeline::restore(end_us, position.segment_number);
                 sender.clock = Some(Clock::new(Arrival { at_us, end_us }));
             }
@@ -451,6 +458,7 @@ impl FixedUrlRuns {
                 (request.sender, request.is_starting) = (Some(id), true);
                 let sender = self.state.get_sender_mut(id);
                 (sender.is_observed, sender.refused_since_us) = (true, None);
+sender.has_unknown_shift = false;
                 self.is_changed |= sender.section_start_us == Some(sender.timeline.last.end_us);
                 let (run, init) = (sender.run.zip(sender.get_init().cloned()))
                     .expect("only a sender with a section and a run accepts a request");

@@ -63,6 +63,9 @@ pub(super) struct Sender {
     pub run: Option<Id>,
     /// Added to the decode times, to put them on the clock of the run's other tracks.
     pub shift_us: i64,
+    /// Release 0.1.0 has stored `timeline`, whose times it may have shifted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_unknown_shift: bool,
     pub opened_at_us: i64,
     pub opened_us: i64,
     /// When the latest request arrived that it has sent, or may have sent.

@@ -124,12 +124,22 @@ impl Evidence<'_> {
         let has_live = distant.clone().any(|fit| !fit.is_expired);
         let distant = Vec::from_iter(distant.filter(|fit| fit.is_expired != has_live));
         let jumped = Vec::from_iter(self.fits.iter().filter(|fit| {
+            let follows_latest = match fit.sender.is_observed {
+                true => fit.has_next_number(self.fragment.start_ticks),
+                false => {
+                    let mut tracks =
+                        (fit.sender.run.iter()).flat_map(|&run| state.list_run_tracks(run));
+                    // An encoder that began during the downtime has earlier decode times.
+                    fit.sender.has_unknown_shift
+                        && fit.position.start_us > self.measure_unseen_us(fit)
+                        && tracks.any(|other| other.is_observed)
+                }
+            };
             !fit.is_expired
-                && fit.sender.is_observed
+                && follows_latest
                 && fit.sender.run.is_some()
                 && !self.is_contested()
                 && !fit.is_punctual()
-                && fit.has_next_number(self.fragment.start_ticks)
                 && fit.sender.sent_us <= request.arrived_us + JITTER_US
         }));
         // A sender for which the request is on time may have accepted another encoder's in its stead.

@@ -385,7 +385,9 @@ impl Driver {
         if is_current && !is_pending && is_upgrade_due(origin, status) {
             self.upgrade_proposed_at = Some(self.now);
             let id = origin.log.generate_proposal_id();
-            let operation = Operation::UpgradeToVersion4;
+            let operation = Operation::UpgradeToVersion4 {
+                wall_us: origin.host.get_unix_time_us(),
+            };
             self.replica
                 .propose_entry(Proposal { id, operation }.encode());
         }

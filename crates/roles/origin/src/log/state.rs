@@ -52,7 +52,9 @@ pub(crate) enum Operation {
         commands: Vec<Command>,
     },
     /// See [`Sequencer::upgrade_to_version_4`]. Release 0.3.0 exits at this entry, and names it.
-    UpgradeToVersion4,
+    UpgradeToVersion4 {
+        wall_us: i64,
+    },
 }
 
 /// Its serialized form is the snapshot.
@@ -266,7 +268,9 @@ impl ReplicatedState {
                 Ok(Outcome::Applied)
             }
             Operation::RenewTimeline(_) => Ok(Outcome::Unchanged),
-            Operation::UpgradeToVersion4 => Ok(self.sequencer.upgrade_to_version_4()),
+            Operation::UpgradeToVersion4 { wall_us } => {
+                Ok(self.sequencer.upgrade_to_version_4(*wall_us))
+            }
         })
     }
 

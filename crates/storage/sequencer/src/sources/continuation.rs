@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use livetier_timeline::{Segment, Stream, TrackKind};
+use bytes::Bytes;
+use livetier_timeline::{Segment, Stream, Track, TrackId, TrackKind};
 
 use super::{
     Fingerprint, Recording, SegmentRules, Source, SourcePart, count_parts,
@@ -110,6 +111,55 @@ pub(super) fn inherit_publication(
         min_arrival_us: 0,
         part_count: count_parts(stream, u64::MAX),
     })
+}
+
+/// Whether the segments that `writer` has published through the parts API can be of the run `source`.
+///
+/// Silence is identical in unrelated runs, and their decode times can adjoin by chance. So a source that the
+/// writing gateway has not sent must have the last part of a video track, or of any without video.
+pub(super) fn can_have_published(stream: &Stream, writer: Option<&str>, source: &Source) -> bool {
+    // A gateway's writer name has at least this much of its own name, and then a dot.
+    const MIN_WRITER_PREFIX_BYTES: usize = 16;
+    let is_writer = |gateway: &String| {
+        let prefix = writer
+            .unwrap_or_default()
+            .split('.')
+            .next()
+            .unwrap_or_default();
+        gateway == prefix
+            || (prefix.len() >= MIN_WRITER_PREFIX_BYTES && gateway.starts_with(prefix))
+    };
+    let has_video = (stream.definition.tracks.iter()).any(|track| track.kind == TrackKind::Video);
+    let has_last_part = |(id, track): (TrackId, &Track)| {
+        let definition = &stream.definition.tracks[usize::from(id)];
+        let is_leading = !has_video || definition.kind == TrackKind::Video;
+        let recording = source.tracks.get(&definition.name).filter(|_| is_leading);
+        let last = track
+            .segments()
+            .back()
+            .and_then(|segment| segment.parts.last());
+        (recording.zip(last)).is_some_and(|(recording, last)| {
+            recording
+                .parts
+                .iter()
+                .any(|part| part.checksum == last.checksum)
+        })
+    };
+    writer.is_none()
+        || source.gateways.iter().any(is_writer)
+        || stream.iter_media_tracks().any(has_last_part)
+}
+
+/// Returns the initialization sections of each track, by its name.
+pub(super) fn list_stream_sections(stream: &Stream) -> BTreeMap<String, Vec<Bytes>> {
+    let describe_track = |(id, track): (TrackId, &Track)| {
+        let sections = track.inits().map(|(_, bytes)| bytes.clone());
+        (
+            stream.definition.tracks[usize::from(id)].name.clone(),
+            sections.collect(),
+        )
+    };
+    stream.iter_media_tracks().map(describe_track).collect()
 }
 
 /// Describes the last part of `segment`, and returns whether `recording` contains or adjoins it.

@@ -196,6 +196,10 @@ impl Sequencer {
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
             published_sections: stream.map(list_published_sections).unwrap_or_default(),
+            stream_sections: (stream
+                .filter(|_| request.include_sections && request.continues_stream))
+            .map(continuation::list_stream_sections)
+            .unwrap_or_default(),
             derived_sources: match request.include_sections {
                 true => self.list_derived_sources(request),
                 false => Vec::new(),

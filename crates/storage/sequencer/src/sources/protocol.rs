@@ -159,6 +159,10 @@ pub struct SourceStatus {
     pub boundary_us: Option<i64>,
     /// The initialization section of the newest media in each track of the stream.
     pub published_sections: BTreeMap<String, InitId>,
+    /// The initialization sections of each track of the stream, if the request has both `include_sections`
+    /// and `continues_stream`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub stream_sections: BTreeMap<String, Vec<Bytes>>,
     /// The sources whose identifier starts with the [`format_derived_prefix`] of this one.
     pub derived_sources: Vec<String>,
     /// Every track of the source that has had a part.

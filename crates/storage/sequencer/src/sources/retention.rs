@@ -93,6 +93,11 @@ impl SourceTable {
         self.deleted_at_us.insert(name.into(), self.clock_us);
     }
 
+    /// Like [`Self::exclude_running_sources`], for an end at `time_us` that no command has recorded.
+    pub(crate) fn restore_end_time(&mut self, name: &str, time_us: i64) {
+        self.deleted_at_us.entry(name.into()).or_insert(time_us);
+    }
+
     /// Removes all parts of the deleted stream's sources. The sources remain, so that no gateway
     /// sends those parts again. A run that began after the stream's end was never one of them.
     pub(crate) fn delete_recordings(&mut self, name: &str, has_ended: bool) {

@@ -13,3 +13,4 @@ mod segments;
 mod signals;
 mod subtitles;
 mod switches;
+mod upgrades;

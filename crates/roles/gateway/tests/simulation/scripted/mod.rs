@@ -4,6 +4,7 @@ mod conflicts;
 mod deletions;
 mod holes;
 mod media_path;
+mod old_spool;
 mod parts;
 mod restarts;
 mod spool;
@@ -37,6 +38,7 @@ const LIMITS: StreamLimits = StreamLimits {
 struct TestDisk {
     files: RefCell<BTreeMap<String, Bytes>>,
     is_failing: bool,
+    is_full: bool,
 }
 
 struct Fixture {
@@ -261,6 +263,9 @@ impl Disk for TestDisk {
 
     fn write_file(&self, name: &str, chunks: &[Bytes]) -> io::Result<()> {
         self.check_health()?;
+        if self.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         (self.files.borrow_mut()).insert(name.into(), chunks.concat().into());
         Ok(())
     }

@@ -15,7 +15,7 @@ use crate::{
     sources::{
         Action, PeriodStart, Recording, Source,
         actions::format_writer,
-        continuation::{MIN_EPOCH_TIME_US, inherit_publication},
+        continuation::{MIN_EPOCH_TIME_US, can_have_published, inherit_publication},
         count_parts,
         publication::{FRAME_TOLERANCE_US, Grid, Publication, Step, get_next_common_msn},
     },
@@ -56,7 +56,9 @@ impl<'a> Planner<'a> {
     pub(super) fn plan_first_selection(&self) -> Option<Decision> {
         if self.state.publication.is_none() && !self.state.discontinuity_pending {
             let mut sources = (self.list_recent_sources()).filter(|(id, source)| {
-                source.continues_stream && !self.has_continuation_failed(id)
+                source.continues_stream
+                    && !self.has_continuation_failed(id)
+                    && can_have_published(self.stream, self.state.lease.writer.as_deref(), source)
             });
             let action = sources.find_map(|(id, source)| {
                 let rules = self.derive_rules(source);

@@ -191,7 +191,9 @@ fn upgrade_keeps_the_displayed_cues_and_repeats_none() {
     fixture.sequencer = Sequencer::with_rule_version(RuleVersion::V3);
     let cue = (3000, 7000, "long");
     let mut fixture = run_with_text(fixture, vec![create_cue("A", 0, cue)], 5);
-    fixture.sequencer.upgrade_to_version_4();
+    fixture
+        .sequencer
+        .upgrade_to_version_4(crate::fixture::ORIGIN_US);
     let fixture = run_with_text(fixture, vec![create_cue("A", 6000, cue)], 13);
     assert_eq!(describe_cues(&fixture), "long@30-70");
     let track = fixture.get_track("text");
