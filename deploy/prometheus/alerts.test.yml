@@ -163,6 +163,17 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'livetier_stream_gateways{instance="a",stream="final"}', values: 2x30 1x60 }
+      - { series: 'livetier_stream_gateways{instance="a",stream="single"}', values: 1x91 }
+      - { series: 'livetier_origin_has_leader{instance="a"}', values: 1x91 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{ labels: '{alertname="LivetierRedundancyLost"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
       - { series: 'livetier_rejected_encoders', values: 0x30 1x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 5m, exp_samples: [] }

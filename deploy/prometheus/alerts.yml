@@ -116,6 +116,15 @@ groups:
         annotations:
           summary: A live stream gets no parts. Restart its encoder, or end the stream.
 
+      - alert: LivetierRedundancyLost
+        expr: >-
+          max by (stream) (livetier_stream_gateways and on (instance) livetier_origin_has_leader == 1) == 1
+          and on (stream) max by (stream) (max_over_time(livetier_stream_gateways[1h])) > 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: A live stream has lost its second encoder or gateway within the last hour. Restart it.
+
       - alert: LivetierEncoderRejected
         expr: livetier_rejected_encoders > 0
         labels: { severity: critical }

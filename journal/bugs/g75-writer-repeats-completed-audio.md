@@ -18,3 +18,17 @@ within 0.3 s. The fix relies on timeouts, but the cause is not established. So t
 
 **Tests.** `redundancy::writer_leaves_the_next_period_to_the_standby_that_has_completed_its_segment` failed before. `tests/cases/run G75`
 failed in 6 of 24 streams before, and passed with all 24.
+
+## With sources
+
+Three seeds of the simulation without run names still published media twice, all with one encoder on two gateways.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 50279 | The two sources of an audio-only run never had a part that ended with the same sample, so nothing showed them to be copies. | Runs that began within 0.1 s with one section, and differ in no sample, count as copies for what has been published. |
+| 708321 | A wrong clock made one copy seem to trail, like a second encoder with the same test pattern. | That exception holds only if skipping the published media would delay the switch by over a segment. |
+| 502743 | A continuation did not look at what a third source had published. | It does, and so does a track that resumes. |
+
+The test is `copies_of_a_run_on_two_gateways_repeat_nothing`. Seed 502743 now fails in another way: the gateway takes a request that
+is repeated 6 s late for a new run, whose one second is published out of order. That belongs to G4. Dropping the exception for test
+patterns altogether was rejected, since such a standby would stop the stream for as long as it trails.

@@ -100,7 +100,14 @@ fn format_detail(status: &NodeStatus) -> String {
             replication.state, replication.missing_parts
         )
     } else if status.upstreams.is_empty() {
-        format!("encoders: {}", status.encoders.len())
+        let (stopped, running): (Vec<_>, Vec<_>) =
+            (status.encoders.iter()).partition(|encoder| encoder.has_stopped);
+        let standby_count = running.iter().filter(|encoder| encoder.is_standby).count();
+        format!(
+            "encoders: {} running, {standby_count} of them standby, {} stopped",
+            running.len(),
+            stopped.len()
+        )
     } else {
         format!("follows {}", upstreams.join(", "))
     }
@@ -161,4 +168,31 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
         lines.extend(notes.map(|note| format!("Note on {}: {note}", node.name)));
     }
     lines
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_node::status::EncoderStatus;
+
+    use super::*;
+
+    #[test]
+    fn stopped_encoder_does_not_count_as_running() {
+        let encoders =
+            [(false, false), (false, true), (true, false)].map(|(has_stopped, is_standby)| {
+                EncoderStatus {
+                    has_stopped,
+                    is_standby,
+                    ..EncoderStatus::default()
+                }
+            });
+        let status = NodeStatus {
+            encoders: encoders.into(),
+            ..NodeStatus::default()
+        };
+        assert_eq!(
+            format_detail(&status),
+            "encoders: 2 running, 1 of them standby, 1 stopped"
+        );
+    }
 }

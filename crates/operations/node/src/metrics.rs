@@ -78,11 +78,12 @@ fn collect_common_metrics(context: &NodeContext) -> Registry {
 
 fn register_stream_metrics(registry: &mut Registry, streams: &[LiveStreamStatus]) {
     let idle_seconds = Family::<_, Gauge<f64, AtomicU64>>::default();
-    let stopped = Family::<_, Gauge>::default();
+    let [stopped, gateways] = [(); 2].map(|()| Family::<_, Gauge>::default());
     for stream in streams {
         let labels = [("stream", stream.name.clone())];
         (idle_seconds.get_or_create(&labels)).set(stream.idle_ms as f64 / 1e3);
         (stopped.get_or_create(&labels)).set(stream.has_stopped().into());
+        (gateways.get_or_create(&labels)).set(stream.gateway_count as i64);
     }
     if !streams.is_empty() {
         registry.register(
@@ -94,6 +95,11 @@ fn register_stream_metrics(registry: &mut Registry, streams: &[LiveStreamStatus]
             "stream_stopped",
             "1 if a stream that has not ended no longer gets parts",
             stopped,
+        );
+        registry.register(
+            "stream_gateways",
+            "The gateways that are receiving a stream that has not ended",
+            gateways,
         );
     }
 }

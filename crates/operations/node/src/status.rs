@@ -83,6 +83,8 @@ pub struct LiveStreamStatus {
     /// The value of `idle_ms` from which the stream is overdue.
     pub max_idle_ms: u64,
     pub has_parts: bool,
+    /// The gateways that are receiving the stream from an encoder, or forwarding it.
+    pub gateway_count: u64,
 }
 
 impl LiveStreamStatus {
@@ -143,6 +145,12 @@ pub struct EncoderStatus {
     pub stream: String,
     /// The time since the last accepted part.
     pub idle_ms: Option<u64>,
+    /// The gateway has had no input for three target durations, and has no backlog.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_stopped: bool,
+    /// The origins publish none of the gateway's running encoders.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_standby: bool,
     /// Parts that are spooled and not yet acknowledged.
     pub pending_parts: u64,
     /// The time since the arrival of the oldest of them.

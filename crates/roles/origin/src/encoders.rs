@@ -29,6 +29,7 @@ pub(crate) fn list_live_streams(sequencer: &Sequencer) -> Vec<LiveStreamStatus> 
                 idle_ms: progress.idle_ms,
                 max_idle_ms: MAX_IDLE_MS.max(MAX_IDLE_TARGET_DURATIONS * target_duration_ms),
                 has_parts: progress.end_date_us.is_some(),
+                gateway_count: sequencer.count_active_gateways(&stream.name) as u64,
             })
         })
         .collect()

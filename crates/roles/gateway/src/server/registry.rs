@@ -134,8 +134,12 @@ impl Registry {
             encoder.stream.clone_from(name);
             encoder.idle_ms = status.idle_us.map(convert_to_ms);
             encoder.is_degraded = status.is_degraded;
+            encoder.is_standby = status.is_standby;
             encoder.pending_parts = status.pending_fragments as u64;
             encoder.pending_age_ms = status.pending_age_us.map(convert_to_ms);
+        }
+        for (name, encoder) in &mut encoders {
+            encoder.has_stopped = statuses.get(name).is_none_or(|status| !status.is_active);
         }
         node.encoders = encoders.into_values().collect();
         node.requests = self.services.health.requests.get();

@@ -81,6 +81,11 @@ fn overlapping_faults_at_a_fixed_url_confuse_no_runs() {
 }
 
 #[test]
+fn copies_of_a_run_on_two_gateways_repeat_nothing() {
+    assert_safety_at_a_fixed_url(&[50_279, 708_321]);
+}
+
+#[test]
 #[ignore = "some of these seeds give wrong or repeated media: see G4 and G75 in docs/known-issues.md"]
 fn known_failures_at_a_fixed_url_confuse_no_runs() {
     assert_safety_at_a_fixed_url(&[

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{
     encoder::{Encoder, SECOND, create_encoder},
-    fixture::{Fixture, ORIGIN_US, run_encoders},
+    fixture::{Fixture, ORIGIN_US, STREAM, run_encoders},
 };
 
 /// Checks that no capture time is published twice, and returns the longest that is skipped.
@@ -634,4 +634,22 @@ fn standby_continues_inside_a_backlog_that_both_encoders_have_held() {
             "{description}"
         );
     }
+}
+
+#[test]
+fn gateway_without_an_encoder_or_reports_is_not_active() {
+    let encoders = ["g1", "g2", "g3"].map(|name| create_encoder(name, name, 0..20_000));
+    let mut fixture = Fixture::new(&encoders);
+    fixture.outages.push(("g3", 5 * SECOND..i64::MAX));
+    let counts = [4, 12].map(|time_s| {
+        fixture.run_until(time_s * SECOND);
+        fixture.sequencer.count_active_gateways(STREAM)
+    });
+    let mut request = fixture.create_request("g2", "g2");
+    request.is_idle = true;
+    fixture.send_request(request);
+    assert_eq!(
+        (counts, fixture.sequencer.count_active_gateways(STREAM)),
+        ([3, 2], 1)
+    );
 }

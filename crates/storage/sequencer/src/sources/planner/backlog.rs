@@ -1,4 +1,4 @@
-//! Finds what the end of a stream must wait for.
+//! Finds the gateways that have media of a stream, and what its end must wait for.
 
 use super::{PlannerInput, plan_stream};
 use crate::{
@@ -11,6 +11,8 @@ use crate::{
 
 /// Longer than any wait of the planner.
 const MAX_WAIT_US: i64 = 3_600_000_000;
+/// A gateway reports four times a second, unless one request waits for its timeout of 5 s.
+const MAX_REPORT_AGE_US: i64 = 6_000_000;
 
 /// Media that has reached a gateway, and is not published yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +24,14 @@ pub struct Backlog {
 }
 
 impl Sequencer {
+    /// Counts the gateways that keep reporting an encoder or a backlog of `stream`.
+    pub fn count_active_gateways(&self, stream: &str) -> usize {
+        let reports = self.list_backlogs(stream).filter(|(_, report)| {
+            !report.is_idle && self.sources.clock_us - report.received_at_us < MAX_REPORT_AGE_US
+        });
+        reports.count()
+    }
+
     /// Returns what an end of `stream` at the cluster time `requested_at_us` must wait for.
     pub fn find_backlog(&self, stream: &str, requested_at_us: i64) -> Option<Backlog> {
         self.find_backlog_among(stream, requested_at_us, |_| true, true)

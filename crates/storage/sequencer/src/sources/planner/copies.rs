@@ -7,11 +7,31 @@ use crate::sources::{
     Recording, Source, SourcePart, continuation::find_common_sample, publication::Grid,
 };
 
+/// One encoder's first requests reach two gateways within this time.
+const MAX_TWIN_DISTANCE_US: u64 = 100_000;
+
 impl Planner<'_> {
     /// Returns the decode time up to which a copy of `source` has published the track `name`.
     pub(super) fn find_copy_published_us(&self, source: &Source, name: &str) -> Option<i64> {
-        let copies = (self.recent_sources.values()).filter(|other| self.is_copy(source, other));
-        (copies.filter_map(|other| other.tracks.get(name)?.published_until_us)).max()
+        let end_us = source.tracks.get(name)?.parts.back()?.end_us;
+        let times_us = self.recent_sources.values().filter_map(|other| {
+            let published_us = other.tracks.get(name)?.published_until_us?;
+            // A wrong clock can make a copy seem to trail. Within a segment of the end, it cannot delay a switch.
+            let is_near = end_us + self.inputs.max_segment_us >= published_us;
+            (self.is_copy(source, other)
+                || is_twin(source, other)
+                || (is_near && has_same_samples(source, other)))
+            .then_some(published_us)
+        });
+        times_us.max()
+    }
+
+    /// Whether a copy of `source` has published what would follow the cursor of an attached track.
+    pub(super) fn would_repeat_copy(&self, grid: Grid, source: &Source) -> bool {
+        grid.publication.cursors.values().any(|cursor| {
+            let published_us = self.find_copy_published_us(source, &cursor.source_track);
+            cursor.is_attached && published_us > Some(cursor.last.last_sample.time_us)
+        })
     }
 
     /// Whether `other` is a copy of `selected` that continues a track which has stopped at a hole. The
@@ -55,15 +75,39 @@ impl Planner<'_> {
     /// Whether `source` has the samples of `other` from another gateway. A second encoder with the same
     /// test pattern or silence has them too, and shows itself by trailing `other` at a steady pace.
     pub(super) fn is_copy(&self, source: &Source, other: &Source) -> bool {
-        let has_same_samples = |(name, recording): (&String, &Recording)| {
-            let (part, copy) = find_common_sample(recording, other.tracks.get(name)?)?;
-            Some(part.last_sample == copy.last_sample)
-        };
-        let mut results = source.tracks.iter().filter_map(has_same_samples).peekable();
         let target_us = self.stream.definition.target_duration_us() as i64;
-        source.gateways.is_disjoint(&other.gateways)
-            && results.peek().is_some()
-            && results.all(|is_same| is_same)
-            && !source.trails_steadily(other, target_us / 2)
+        has_same_samples(source, other) && !source.trails_steadily(other, target_us / 2)
     }
+}
+
+fn has_same_samples(source: &Source, other: &Source) -> bool {
+    let mut results = compare_samples(source, other).peekable();
+    source.gateways.is_disjoint(&other.gateways)
+        && results.peek().is_some()
+        && results.all(|is_same| is_same)
+}
+
+/// Whether two gateways saw the runs begin together, with one section, overlapping times and no different
+/// sample. Two copies need not have a part that ends with the same sample.
+fn is_twin(source: &Source, other: &Source) -> bool {
+    let has_common_time = |(name, recording): (&String, &Recording)| {
+        let copy = other.tracks.get(name)?;
+        let (first, first_copy) = recording.parts.front().zip(copy.parts.front())?;
+        let (last, last_copy) = recording.parts.back().zip(copy.parts.back())?;
+        (first.section == first_copy.section
+            && first.start_us.max(first_copy.start_us) < last.end_us.min(last_copy.end_us))
+        .then_some(())
+    };
+    source.gateways.is_disjoint(&other.gateways)
+        && source.started_at_us.abs_diff(other.started_at_us) <= MAX_TWIN_DISTANCE_US
+        && source.tracks.iter().find_map(has_common_time).is_some()
+        && compare_samples(source, other).all(|is_same| is_same)
+}
+
+/// Yields, for each track in which both have a part that ends at one time, whether its last sample is the same.
+fn compare_samples(source: &Source, other: &Source) -> impl Iterator<Item = bool> {
+    source.tracks.iter().filter_map(|(name, recording)| {
+        let (part, copy) = find_common_sample(recording, other.tracks.get(name)?)?;
+        Some(part.last_sample == copy.last_sample)
+    })
 }

@@ -35,7 +35,9 @@ impl<'a> Planner<'a> {
 
     /// Whether the attached tracks can stay attached when the interchangeable `source` takes over.
     pub(super) fn can_continue(&self, grid: Grid, id: &str, source: &Source) -> bool {
-        self.keeps_attached_tracks(grid, source) && !self.has_continuation_failed(id)
+        self.keeps_attached_tracks(grid, source)
+            && !self.has_continuation_failed(id)
+            && !self.would_repeat_copy(grid, source)
     }
 
     pub(super) fn has_continuation_failed(&self, id: &str) -> bool {
