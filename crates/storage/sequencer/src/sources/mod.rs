@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use clock::{ClusterClock, LocalTime, OriginClock};
 pub use event_tracks::EventUpload;
+pub(crate) use events::PublishedSpan;
 pub use events::{MAX_APPEND_EVENTS, SourceEvent};
 use livetier_timeline::{Checksum, InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
@@ -195,6 +196,10 @@ impl Sequencer {
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
             published_sections: stream.map(list_published_sections).unwrap_or_default(),
+            stream_sections: (stream
+                .filter(|_| request.include_sections && request.continues_stream))
+            .map(continuation::list_stream_sections)
+            .unwrap_or_default(),
             derived_sources: match request.include_sections {
                 true => self.list_derived_sources(request),
                 false => Vec::new(),
@@ -259,6 +264,7 @@ impl Sequencer {
                 if !is_stored {
                     return Ok(Outcome::Unchanged);
                 }
+                self.publish_announced_events(&request.stream, records);
                 self.publish_source(&request.stream, records);
                 Ok(Outcome::Applied)
             }
@@ -272,7 +278,7 @@ impl Sequencer {
             SourceCommand::AddEvents {
                 upload,
                 received_at_us,
-            } => self.record_event_upload(upload, *received_at_us),
+            } => self.record_event_upload(upload, *received_at_us, records),
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
     }
