@@ -33,14 +33,6 @@ async function listSegments(player: Player) {
   return [...new Set(msns)].sort((first, second) => first - second);
 }
 
-/** Returns the media time between `playedRanges`. */
-function measureSkippedSeconds(playedRanges: { start: number; end: number }[]) {
-  // Chromium counts the first seek of dash.js, from 1970 to its period, as played.
-  const ranges = playedRanges.filter(({ start, end }) => end - start < 1e9);
-  const gaps = ranges.map(({ start }, index) => start - (ranges[index - 1]?.end ?? start));
-  return gaps.reduce((sum, gap) => sum + gap, 0);
-}
-
 for (const [index, { kind, file }] of PLAYERS.entries()) {
   test(`${kind} starts over and plays clips from ${file}`, async ({
     cluster,
@@ -59,11 +51,11 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       const player = await openRange(`start=${date}&steering=true`);
       await player.playFor(6);
       expect((await listSegments(player)).slice(0, 3)).toEqual([20, 21, 22]);
-      const { latencies, playedRanges, playbackRate } = await player.getState();
+      const { latencies, unplayedSeconds, playbackRate } = await player.getState();
       // The start is 80 s before the end of the history. The upper bound only excludes wrong dates.
       expect(latencies.at(-1)).toBeGreaterThan(75);
       expect(latencies.at(-1)).toBeLessThan(1000);
-      expect(measureSkippedSeconds(playedRanges)).toBeLessThan(0.5);
+      expect(unplayedSeconds).toBeLessThan(0.5);
       expect(playbackRate).toBe(1);
       await player.page.close();
     });
@@ -96,7 +88,7 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       await player.waitUntil(
         ({ playedSeconds, hasEnded }) => playedSeconds > 10 && (hasEnded || !canEnd),
       );
-      expect(measureSkippedSeconds((await player.getState()).playedRanges)).toBeLessThan(0.5);
+      expect((await player.getState()).unplayedSeconds).toBeLessThan(0.5);
     });
   });
 }
@@ -115,6 +107,6 @@ test("ffmpeg copies a protected clip in both formats", async ({ cluster, process
   const frames = await decodeVideo(`master.m3u8?${range}`);
   expect(frames).toHaveLength(240);
   expect(await decodeVideo(`manifest.mpd?${range}`)).toEqual(frames);
-  const startOver = await decodeVideo(`master.m3u8?start=${getTime(10)}`, "-live_start_index 0 ");
+  const startOver = await decodeVideo(`master.m3u8?start=${getTime(10)}`, "-prefer_x_start 1 ");
   expect(startOver.slice(0, 240)).toEqual(frames);
 });

@@ -27,6 +27,8 @@ export class PlaybackProbe {
   selectSubtitles = () => {};
   #position = 0;
   #advancedAt = 0;
+  /** The earliest time that has been buffered. A seek can empty the buffer. */
+  #bufferStart = Number.POSITIVE_INFINITY;
 
   /**
    * @param {PlayerKind} kind
@@ -70,10 +72,7 @@ export class PlaybackProbe {
       cues: Array.from(this.#video.textTracks)
         .flatMap((track) => Array.from(track.activeCues ?? []))
         .map((cue) => String(Reflect.get(cue, "text"))),
-      playedRanges: Array.from({ length: this.#video.played.length }, (_, index) => ({
-        start: this.#video.played.start(index),
-        end: this.#video.played.end(index),
-      })),
+      unplayedSeconds: this.#measureUnplayedSeconds(),
       playbackRate: this.#video.playbackRate,
       durationSeconds: this.#video.duration,
       videoHeight: this.#video.videoHeight,
@@ -189,7 +188,16 @@ export class PlaybackProbe {
     this.seekBy = (seconds) => player.seekToPresentationTime(this.#video.currentTime + seconds);
   }
 
+  /** Returns the time from the start of the buffer to the playback since the latest skip. */
+  #measureUnplayedSeconds() {
+    const { played } = this.#video;
+    if (played.length === 0 || !Number.isFinite(this.#bufferStart)) return Number.NaN;
+    return played.start(played.length - 1) - this.#bufferStart;
+  }
+
   #samplePosition() {
+    const { buffered } = this.#video;
+    if (buffered.length > 0) this.#bufferStart = Math.min(this.#bufferStart, buffered.start(0));
     const stepSeconds = this.#video.currentTime - this.#position;
     if (stepSeconds === 0) return;
     const elapsedSeconds = (performance.now() - this.#advancedAt) / 1000;

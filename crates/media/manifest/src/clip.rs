@@ -180,11 +180,29 @@ impl StreamListing {
             if self.find_scheduled_end(track, clip.first_msn, date_ms).is_some())
     }
 
-    /// Whether no segment of `clip` has left the window.
-    pub(crate) fn has_clip_start(&self, clip: Clip) -> bool {
-        (self.definition.media_track_ids())
-            .map(|track| &self.get_boundaries(track).window)
-            .any(|window| window.contains(&clip.first_msn))
+    /// Whether the live playlists of `clip` begin one segment before it. Shaka takes them for a sliding
+    /// window, and leaves a position at its start. See `journal/bugs/pl7-start-over-skips.md`.
+    pub(crate) fn lists_previous_segment(&self, clip: Clip) -> bool {
+        let has_media = |msn| {
+            let has_video = |msn| self.find_entry(msn, true).is_some();
+            self.find_reference_entry(msn).is_some() && has_video(msn) >= has_video(clip.first_msn)
+        };
+        !matches!(clip.end, ClipEnd::Msn(_)) && clip.first_msn.checked_sub(1).is_some_and(has_media)
+    }
+
+    /// Returns the time from the start of segment `msn` until it has ended in all audio and video tracks,
+    /// as far as they differ by a few frames.
+    pub(crate) fn find_common_duration_us(&self, msn: u64) -> u64 {
+        let entries = || (self.iter_media_tracks()).filter_map(|(_, track)| track.get_entry(msn));
+        let start_us = entries()
+            .map(|entry| entry.get_program_dates_us().start)
+            .min();
+        let end_us = entries()
+            .map(|entry| entry.get_program_dates_us().end)
+            .max();
+        let reference_us = (self.find_reference_entry(msn)).map_or(0, |entry| entry.duration_us);
+        let duration_us = end_us.unwrap_or(0) - start_us.unwrap_or(0);
+        duration_us.min(i64::from(reference_us) + SCHEDULE_TOLERANCE_US) as u64
     }
 
     /// Whether `track` has a segment in `clip` that is no gap, or can still get one.

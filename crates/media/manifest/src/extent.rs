@@ -92,7 +92,8 @@ impl StreamListing {
         let boundaries = self.get_boundaries(track);
         let has_ended = self.has_playlist_ended(track, request.span);
         let start_msn = request.span.get_start_msn();
-        let is_loading = listing.is_missing_history && start_msn < boundaries.window.start;
+        let needed_msn = start_msn.saturating_sub(matches!(request.span, Span::Clip(_)).into());
+        let is_loading = listing.is_missing_history && needed_msn < boundaries.window.start;
         if is_loading || !(listing.has_begun() || has_ended) {
             return None;
         }
@@ -113,6 +114,12 @@ impl StreamListing {
             && !request.next_position.is_some_and(|next| {
                 next.msn >= boundaries.live_msn.max(first_msn) && listing.lists_part(next, end_msn)
             });
+        if let Span::Clip(clip) = request.span
+            && !has_end_tag
+            && self.lists_previous_segment(clip)
+        {
+            first_msn = (clip.first_msn - 1).clamp(boundaries.window.start, first_msn);
+        }
         let mut first_msn_with_parts = boundaries.first_msn_with_parts;
         let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
         if has_end_tag {

@@ -10,7 +10,7 @@ use livetier_timeline::{
 };
 
 use crate::{
-    ClipEnd, Date, Document, MediaFile, MediaName, Span, StreamListing, TrackListing,
+    Date, Document, MediaFile, MediaName, Span, StreamListing, TrackListing,
     document::Fragment,
     encryption::{SegmentKey, write_key_tags},
     extent::{Extent, SKIP_BOUNDARY},
@@ -45,12 +45,13 @@ impl StreamListing {
         let mut text = String::with_capacity(4096);
         write_header(&mut text, definition, first_msn, discontinuity_sequence);
         if let Span::Clip(clip) = span {
-            // Shaka would otherwise take the playlist for a sliding window, and leave its start.
-            if !matches!(clip.end, ClipEnd::Msn(_)) && self.has_clip_start(clip) {
-                text.push_str("#EXT-X-PLAYLIST-TYPE:EVENT\n");
-            }
+            let offset_us = match first_msn < clip.first_msn {
+                true => self.find_common_duration_us(first_msn),
+                false => 0,
+            };
             // Shaka ignores an offset of 0.
-            text.push_str("#EXT-X-START:TIME-OFFSET=0.001\n");
+            let offset = Seconds(offset_us + 1000);
+            append!(text, "#EXT-X-START:TIME-OFFSET={offset}\n");
         }
         if next_msn > first_msn {
             writer.write_skip(&mut text, next_msn);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livetier_manifest::{
-    Clip, ClipEnd, DashOptions, Delivery, Document, Encoding, PlaylistRequest, Span, StreamListing,
-    TrackListing, render_dash_manifest, render_multivariant_playlist,
+    Clip, ClipEnd, DashOptions, Delivery, Document, DurationRequest, Encoding, PlaylistRequest,
+    Span, StreamListing, TrackListing, render_dash_manifest, render_multivariant_playlist,
 };
 use livetier_timeline::{Excerpt, Stream, Track, TrackKind};
 
@@ -60,7 +60,7 @@ pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
         reload_url: "",
         is_reload: false,
         has_seen_end: true,
-        requests_duration: false,
+        duration: DurationRequest::None,
         clock_us: 0,
         reads_live_timeline: true,
     };

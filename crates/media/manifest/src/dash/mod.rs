@@ -27,8 +27,30 @@ use crate::{
 /// dash.js and Shaka wait at least this long between two reloads.
 const MIN_RELOAD_INTERVAL_US: u64 = 1_000_000;
 const DVB_NAMESPACE: &str = "urn:dvb:dash:dash-extensions:2014-1";
-/// The parameter of a reload URL that sets [`DashOptions::requests_duration`].
+/// The parameter of a reload URL that sets [`DashOptions::duration`].
 pub const DASH_DURATION_PARAMETER: &str = "duration";
+
+/// Shaka must get an ended stream's duration in a dynamic manifest before the static one, and dash.js
+/// must not. See `journal/bugs/v24-shaka-dash-end.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DurationRequest {
+    None,
+    /// The player gets the duration in a dynamic manifest.
+    First,
+    /// The player has got it, and gets the same one in the static manifest.
+    Repeated,
+}
+
+impl DurationRequest {
+    /// Parses the value of [`DASH_DURATION_PARAMETER`].
+    pub fn parse(value: Option<&str>) -> Self {
+        match value {
+            None => Self::None,
+            Some("known") => Self::Repeated,
+            Some(_) => Self::First,
+        }
+    }
+}
 
 /// The parts of a manifest that depend on the request.
 #[derive(Clone, Copy, Debug)]
@@ -44,9 +66,7 @@ pub struct DashOptions<'a> {
     /// That version already had the stream's end. Until then a reload stays dynamic, because dash.js
     /// ignores the segments of a manifest that turns static.
     pub has_seen_end: bool,
-    /// The player gets an ended stream's duration in a dynamic manifest before the static one. Shaka
-    /// needs that, and dash.js must not get it. See `journal/bugs/v24-shaka-dash-end.md`.
-    pub requests_duration: bool,
+    pub duration: DurationRequest,
     /// The presentation time of the live edge.
     pub clock_us: i64,
     /// The player can seek in a `SegmentTimeline` that does not start at time 0. GStreamer cannot,
@@ -62,6 +82,8 @@ pub(crate) struct RenderedPeriods {
     first_date_us: Option<i64>,
     /// The end of the listed segments, of which the last may still grow.
     end_us: i64,
+    /// See [`Period::get_common_end_us`].
+    common_end_us: i64,
 }
 
 /// Renders the manifest. Returns `None` if the stream has no `segment_duration_us` or no media yet,
@@ -91,7 +113,7 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         periods: periods.as_ref()?,
         segment_duration_us,
         is_static: is_replay
-            || (stream.ended && options.has_seen_end && !options.requests_duration),
+            || (stream.ended && options.has_seen_end && options.duration != DurationRequest::First),
         predicts_segments: recovery != Recovery::None,
     };
     let mut root = String::new();
@@ -121,6 +143,7 @@ fn render_periods(
         return Some(RenderedPeriods {
             first_date_us: None,
             end_us: period.end_us(),
+            common_end_us: period.end_us(),
             text: Fragment::new(text + " </Period>\n"),
         });
     }
@@ -141,10 +164,8 @@ fn render_periods(
         (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
     Some(RenderedPeriods {
         first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
-        end_us: match stream.ended && presentation == Presentation::Live {
-            true => last.get_common_end_us(),
-            false => last.end_us(),
-        },
+        end_us: last.end_us(),
+        common_end_us: last.get_common_end_us(),
         text: Fragment::new(text),
     })
 }
@@ -203,11 +224,17 @@ impl ManifestWriter<'_> {
             );
         }
         // With a duration in a dynamic manifest, a stalled dash.js seeks to the end and back for ever.
-        if self.is_static || (self.stream.ended && self.options.requests_duration) {
+        if self.is_static || (self.stream.ended && self.options.duration == DurationRequest::First)
+        {
+            // dash.js pauses at the duration, and never ends if its media goes on.
+            let end_us = match self.options.duration {
+                DurationRequest::None => self.periods.end_us,
+                _ => self.periods.common_end_us,
+            };
             append!(
                 text,
                 " mediaPresentationDuration=\"PT{}S\"",
-                Seconds(self.periods.end_us as u64)
+                Seconds(end_us as u64)
             );
         }
         if !self.is_static {
@@ -295,10 +322,13 @@ impl ManifestWriter<'_> {
 
     fn write_locations(&self, text: &mut String) {
         let reload_url = self.options.reload_url;
-        if self.stream.ended && !self.options.requests_duration {
+        if self.stream.ended && self.options.duration != DurationRequest::First {
             // Only dash.js takes the extension, which leads straight to the static manifest.
             self.write_location(text, "next:Location", reload_url);
             let url = format!("{reload_url}&{DASH_DURATION_PARAMETER}=true");
+            self.write_location(text, "Location", &url);
+        } else if self.stream.ended {
+            let url = format!("{reload_url}&{DASH_DURATION_PARAMETER}=known");
             self.write_location(text, "Location", &url);
         } else {
             self.write_location(text, "Location", reload_url);

@@ -125,8 +125,9 @@ fn scheduled_clip_is_live_until_its_last_segment_is_complete() {
         fixture.publish_parts("a0", 1);
         let listing = fixture.extend_listing(0);
         let playlist = render_playlist(&listing, Span::Clip(clip), false).unwrap();
-        assert!(playlist.contains("#EXT-X-MEDIA-SEQUENCE:128\n"));
-        assert!(playlist.contains("#EXT-X-START:TIME-OFFSET=0.001\n"));
+        let (first_msn, offset_s) = if has_ended { (128, 0) } else { (127, 2) };
+        assert!(playlist.contains(&format!("#EXT-X-MEDIA-SEQUENCE:{first_msn}\n")));
+        assert!(playlist.contains(&format!("#EXT-X-START:TIME-OFFSET={offset_s}.001\n")));
         assert_eq!(playlist.ends_with("s131.m4s\n#EXT-X-ENDLIST\n"), has_ended);
         assert_eq!(playlist.contains("../a0/clip-128-t"), !has_ended);
         let manifest = render_manifest(&listing.get_clip_listing(clip), &DIRECT, false).unwrap();
@@ -140,15 +141,16 @@ fn scheduled_clip_is_live_until_its_last_segment_is_complete() {
 }
 
 #[test]
-fn start_over_is_an_event_until_its_first_segment_expires() {
+fn live_start_over_lists_the_previous_segment_and_starts_after_it() {
     let mut fixture = Fixture::new(&["v0"], 40);
     fixture.publish_segments(&["v0"], 10);
     let clip = resolve_clip(&fixture.extend_listing(0), 4.0, None).unwrap();
-    for is_event in [true, false] {
-        fixture.publish_segments(&["v0"], 10);
+    for (segment_count, first_name, offset) in [(0, "s101.m4s", "2.001"), (12, "s102.m4s", "0.001")]
+    {
+        fixture.publish_segments(&["v0"], segment_count);
         let text = render_playlist(&fixture.extend_listing(0), Span::Clip(clip), false).unwrap();
-        assert_eq!(text.contains("#EXT-X-PLAYLIST-TYPE:EVENT\n"), is_event);
-        assert_eq!(text.contains("s102.m4s"), is_event);
+        assert_eq!(list_segment_names(&text)[0], first_name);
+        assert!(text.contains(&format!("#EXT-X-START:TIME-OFFSET={offset}\n")));
     }
 }
 

@@ -1,8 +1,8 @@
-use livetier_manifest::{Delivery, MediaFile, Pathway, StreamListing};
+use livetier_manifest::{Delivery, DurationRequest, MediaFile, Pathway, StreamListing};
 use proptest::{prelude::*, test_runner::RngSeed};
 
 use crate::{
-    dash_parser::{Period, Segment, parse_periods, render_manifest},
+    dash_parser::{Period, Segment, parse_periods, render_manifest, render_with_duration},
     fixture::Fixture,
 };
 
@@ -121,7 +121,7 @@ fn ended_stream_is_static_for_new_players_and_keeps_its_timing_for_others() {
 }
 
 #[test]
-fn live_viewer_gets_a_duration_that_both_audio_and_video_reach() {
+fn only_a_viewer_who_requests_the_duration_gets_one_that_both_audio_and_video_reach() {
     // A larger difference is media that a viewer would miss.
     for (tracks, shorter_part_us, expected_s) in [
         (["a0", "v0"], 992_000, 1.984),
@@ -136,10 +136,17 @@ fn live_viewer_gets_a_duration_that_both_audio_and_video_reach() {
         let delivery = Delivery::Direct {
             base_url: String::new(),
         };
-        let text = render_manifest(&fixture.extend_listing(0), &delivery, true).unwrap();
-        let end_s = list_periods(&mut fixture, true)[0].start_s + expected_s;
-        let expected = format!("mediaPresentationDuration=\"PT{end_s:.3}S\"");
-        assert!(text.contains(&expected), "{expected}: {text}");
+        for (duration, expected_s) in [
+            (DurationRequest::None, 2.0),
+            (DurationRequest::First, expected_s),
+            (DurationRequest::Repeated, expected_s),
+        ] {
+            let listing = fixture.extend_listing(0);
+            let text = render_with_duration(&listing, &delivery, true, duration).unwrap();
+            let end_s = list_periods(&mut fixture, true)[0].start_s + expected_s;
+            let expected = format!("mediaPresentationDuration=\"PT{end_s:.3}S\"");
+            assert!(text.contains(&expected), "{expected}: {text}");
+        }
     }
 }
 

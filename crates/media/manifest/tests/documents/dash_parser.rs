@@ -1,6 +1,8 @@
 //! Renders a DASH manifest, and resolves the segments that it addresses.
 
-use livetier_manifest::{DashOptions, Delivery, Encoding, StreamListing, render_dash_manifest};
+use livetier_manifest::{
+    DashOptions, Delivery, DurationRequest, Encoding, StreamListing, render_dash_manifest,
+};
 use roxmltree::{Document, Node};
 
 #[derive(Debug, PartialEq)]
@@ -32,13 +34,22 @@ pub fn render_manifest(
     delivery: &Delivery,
     is_reload: bool,
 ) -> Option<String> {
+    render_with_duration(listing, delivery, is_reload, DurationRequest::None)
+}
+
+pub fn render_with_duration(
+    listing: &StreamListing,
+    delivery: &Delivery,
+    is_reload: bool,
+    duration: DurationRequest,
+) -> Option<String> {
     let options = DashOptions {
         delivery,
         time_url: "../final/time",
         reload_url: "manifest.mpd?a&b",
         is_reload,
         has_seen_end: true,
-        requests_duration: false,
+        duration,
         clock_us: 0,
         reads_live_timeline: true,
     };

@@ -1,7 +1,7 @@
 //! Keys and timed events in playlists, deltas and DASH manifests.
 
 use livetier_manifest::{
-    DashOptions, Delivery, Encoding, Span, StreamListing, render_dash_manifest,
+    DashOptions, Delivery, DurationRequest, Encoding, Span, StreamListing, render_dash_manifest,
 };
 use livetier_sequencer::{Command, EventRequest};
 use livetier_timeline::{EventContent, Scte35Message, SpliceSignal};
@@ -56,7 +56,7 @@ fn render_mpd(listing: &StreamListing) -> String {
         reload_url: "manifest.mpd",
         is_reload: false,
         has_seen_end: false,
-        requests_duration: false,
+        duration: DurationRequest::None,
         clock_us: 0,
         reads_live_timeline: true,
     };

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use livetier_http::Request;
 use livetier_manifest::{
-    Clip, ClipError, DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document, Encoding,
-    Span, StreamListing, get_dash_version, parse_identifier, render_dash_manifest,
-    render_multivariant_playlist,
+    Clip, ClipError, DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document,
+    DurationRequest, Encoding, Span, StreamListing, get_dash_version, parse_identifier,
+    render_dash_manifest, render_multivariant_playlist,
 };
 
 use crate::{
@@ -172,11 +172,10 @@ impl DocumentRequest<'_> {
             reload_url: &reload_url,
             is_reload: is_dash_reload(self.request),
             has_seen_end: self.parse_dash_version() == Some(get_dash_version(stream)),
-            requests_duration: find_parameter(
+            duration: DurationRequest::parse(find_parameter(
                 get_parameters(self.request),
                 DASH_DURATION_PARAMETER,
-            )
-            .is_some(),
+            )),
             clock_us: self.read_clock_us().unwrap_or(0),
             reads_live_timeline: !self.request.is_gstreamer,
         };
