@@ -14,7 +14,7 @@ use http_body_util::BodyExt;
 use livetier_node::Config;
 use livetier_sequencer::{
     sources::{AppendRequest, EventUpload, SourceStatus},
-    text::TextUpload,
+    text::{TextSection, TextUpload},
 };
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
@@ -272,6 +272,17 @@ impl IngestClient {
         let target = format!("{}/sources/text", upload.stream);
         let request = Request::new(Method::POST, target, body.into());
         self.send_request(request).await.map(drop)
+    }
+
+    /// Returns the sections of the text and event tracks of a named run.
+    pub async fn get_run_sections(
+        &self,
+        stream: &str,
+        run: &str,
+    ) -> Result<Vec<TextSection>, IngestError> {
+        let target = format!("{stream}/sources/text?run={run}");
+        let request = Request::new(Method::GET, target, Bytes::new());
+        self.send_request(request).await?.parse_json()
     }
 
     /// Sends the events of a gateway's event track.

@@ -22,7 +22,7 @@ pub(crate) struct Services {
     pub health: Health,
     pub clock: Clock,
     pub backlog_order: BacklogOrder,
-    client: IngestClient,
+    pub client: IngestClient,
     cluster_time: Mutex<ClusterTime>,
     process_id: u64,
     totals: Mutex<Share>,

@@ -102,7 +102,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         )
         .route(
             "/v1/streams/{stream}/sources/text",
-            post(text::post_source_text),
+            post(text::post_source_text).get(text::get_run_sections),
         )
         .route(
             "/v1/streams/{stream}/tracks/{track}/label",

@@ -1,9 +1,10 @@
 //! The uploads of subtitles, by direct writers and by gateways.
 
+use axum::Json;
 use jiff::Timestamp;
 use livetier_sequencer::{
     Command, Rejection,
-    text::{CueClock, TextExtent, TextSender, TextUpload},
+    text::{CueClock, TextExtent, TextSection, TextSender, TextUpload},
 };
 use livetier_subtitles::{MAX_FILE_BYTES, TextInput};
 use livetier_timeline::{TrackDefinition, TrackKind};
@@ -29,6 +30,11 @@ struct CuesQuery {
     date: Option<Timestamp>,
     /// The decode time up to which the writer has no further cues.
     end_us: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct RunQuery {
+    run: String,
 }
 
 /// `POST /v1/streams/{stream}/tracks/{track}/cues`.
@@ -73,6 +79,7 @@ pub(super) async fn post_cues(mut request: IngestRequest) -> IngestResult {
         extent: end_us.map_or(TextExtent::Unknown, TextExtent::Until),
         age_us: 0,
         arrived_at_us: None,
+        section: None,
     };
     if let Some(date) = query.date {
         let cues = upload.cues.into_iter();
@@ -91,6 +98,17 @@ pub(super) async fn post_source_text(mut request: IngestRequest) -> IngestResult
     let body = request.read_body(MAX_UPLOAD_BYTES).await?;
     let upload = serde_json::from_slice(&body).map_err(IngestError::from_invalid_input)?;
     commit_upload(request, TextUpload { stream, ..upload }).await
+}
+
+/// `GET /v1/streams/{stream}/sources/text?run=NAME`, which only gateways send.
+pub(super) async fn get_run_sections(
+    mut request: IngestRequest,
+) -> IngestResult<Json<Vec<TextSection>>> {
+    let stream = request.authorize_publisher().await?;
+    let RunQuery { run } = request.parse_query()?;
+    request.origin.require_current_state().await?;
+    let state = request.origin.log.read_state();
+    Ok(Json(state.sequencer.list_run_sections(&stream, &run)))
 }
 
 async fn commit_upload(request: IngestRequest, mut upload: TextUpload) -> IngestResult {

@@ -21,6 +21,8 @@ pub struct EventUpload {
     /// See [`crate::text::TextUpload::arrived_at_us`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived_at_us: Option<i64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub section: Option<crate::text::TextSection>,
 }
 
 /// By [`RuleVersion::V3`], the events that wait for the next append of their run. Oldest first.

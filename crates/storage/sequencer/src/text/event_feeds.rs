@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use livetier_timeline::{Epoch, Record};
 
-use super::{FeedTimeline, StreamText, feed::count_event_bytes};
+use super::{FeedTimeline, StreamText, TextSection, feed::count_event_bytes};
 use crate::{
     Outcome, Rejection, Sequencer,
     sources::{EventUpload, PublishedSpan, SourceEvent},
@@ -34,16 +34,26 @@ impl Sequencer {
         );
         let key = (timeline, String::new());
         self.check_text_stream_count(name)?;
-        self.check_run_not_excluded(name, &key.0)?;
+        if !upload.events.is_empty() {
+            self.check_run_not_excluded(name, &key.0)?;
+        }
         if let Ok(editor) = self.edit_stream(name, records) {
             editor.check_event_capacity(upload.events.iter().map(|event| &event.content))?;
         }
-        self.reserve_feed_capacity(name, &key, count_event_bytes(upload.events.iter()))?;
+        let section_bytes = upload.section.as_ref().map_or(0, TextSection::count_bytes);
+        self.reserve_feed_capacity(
+            name,
+            &key,
+            count_event_bytes(upload.events.iter()) + section_bytes,
+        )?;
         let feed = (self.text.0.entry(name.clone()).or_default().feeds)
             .entry(key.clone())
             .or_default();
         let arrived_at_us = received_at_us.saturating_sub(upload.age_us.max(0)).max(0);
         feed.updated_at_ms = self.clock_ms;
+        if upload.section.is_some() {
+            feed.section.clone_from(&upload.section);
+        }
         // The copies of an event are told apart by the stream, because two runs can send equal ones.
         (feed.events).extend(
             upload

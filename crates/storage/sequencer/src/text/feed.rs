@@ -6,7 +6,7 @@ use livetier_encoding::is_default;
 use livetier_timeline::{Checksum, Cue, TrackDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::{CueClock, TextExtent, TextUpload, progress::Progress, schedule::Slot};
+use super::{CueClock, TextExtent, TextSection, TextUpload, progress::Progress, schedule::Slot};
 use crate::sources::SourceEvent;
 
 /// The period of MPEG-2 timestamps: 2^33 ticks of 90 kHz.
@@ -37,6 +37,8 @@ pub(super) struct Feed {
     pub was_published: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub progress: Option<Progress>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub section: Option<TextSection>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,6 +127,7 @@ impl Feed {
         count_cue_bytes(self.cues.iter().map(|pending| &pending.cue))
             + count_event_bytes(self.events.iter().map(|(_, event)| event))
             + self.definitions.len()
+            + self.section.as_ref().map_or(0, TextSection::count_bytes)
     }
 
     /// Returns the size of the cues of `upload` that this feed lacks.

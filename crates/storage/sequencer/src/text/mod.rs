@@ -22,7 +22,7 @@ use livetier_timeline::{
     Epoch, MAX_NAME_LENGTH, Record, Stream, StreamDefinition, TrackDefinition, TrackId,
 };
 use serde::{Deserialize, Serialize};
-pub use upload::{CueClock, TextExtent, TextSender, TextUpload};
+pub use upload::{CueClock, TextExtent, TextSection, TextSender, TextUpload};
 
 use self::{
     feed::{ActiveFeed, Arrival, Feed, count_cue_bytes, merge_descriptions},
@@ -96,6 +96,20 @@ impl Sequencer {
         Some(&find_section(writer).or(find_section(""))?.1)
     }
 
+    /// Lists the sections of the text and event tracks of the run called `run`.
+    pub fn list_run_sections(&self, stream: &str, run: &str) -> Vec<TextSection> {
+        let feeds = self
+            .text
+            .0
+            .get(stream)
+            .into_iter()
+            .flat_map(|text| &text.feeds);
+        let own = feeds.filter(
+            |((timeline, _), _)| matches!(timeline, FeedTimeline::Run(name) if name == run),
+        );
+        own.filter_map(|(_, feed)| feed.section.clone()).collect()
+    }
+
     pub(crate) fn put_text(
         &mut self,
         upload: &TextUpload,
@@ -151,12 +165,16 @@ impl Sequencer {
                 || count_cue_bytes(upload.cues.iter()),
                 |feed| feed.count_new_bytes(upload),
             );
-            self.reserve_feed_capacity(&upload.stream, &key, added_bytes)?;
+            let section_bytes = upload.section.as_ref().map_or(0, TextSection::count_bytes);
+            self.reserve_feed_capacity(&upload.stream, &key, added_bytes + section_bytes)?;
         }
         let feeds = &mut self.text.0.entry(upload.stream.clone()).or_default().feeds;
         let feed = feeds.entry(key.clone()).or_default();
         feed.insert_upload(upload, arrival);
         feed.progress = progress;
+        if upload.section.is_some() && !is_v3 {
+            feed.section.clone_from(&upload.section);
+        }
         match is_v3 {
             true => self.evict_feed_v3(&upload.stream),
             false => self.remove_passed_uploads(&upload.stream, &key),

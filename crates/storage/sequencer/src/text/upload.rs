@@ -1,5 +1,6 @@
 //! What a gateway or a direct writer sends for a text track.
 
+use bytes::Bytes;
 use livetier_timeline::{Cue, MAX_CUE_BYTES, TrackDefinition, TrackKind, validate_name};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,23 @@ pub struct TextUpload {
     /// `age_us`, so the proposer derives that from this. The state machine does not read it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub arrived_at_us: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub section: Option<TextSection>,
+}
+
+/// The initialization section of a named run's text or event track. The origins keep it for a gateway that
+/// has lost its disk, or to which the run moves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TextSection {
+    /// The path to which the encoder uploaded it.
+    pub file: String,
+    pub bytes: Bytes,
+}
+
+impl TextSection {
+    pub(super) fn count_bytes(&self) -> usize {
+        self.file.len() + self.bytes.len()
+    }
 }
 
 /// Whose timeline the cues of an upload belong to.

@@ -139,6 +139,7 @@ fn spooled_event_belongs_to_the_run_during_which_it_arrived() {
             }],
             age_us: fixture.time_us - arrival_ms * 1000,
             arrived_at_us: None,
+            section: None,
         };
         let command = SourceCommand::AddEvents {
             upload,

@@ -43,12 +43,31 @@ impl<'a> Detector<'a> {
             let chunk = body.read_chunk().await?;
             self.prefix
                 .extend_from_slice(chunk.as_ref().map_or(&[], |bytes| bytes));
+            if let Some(run) = run.filter(|_| self.prefix.len() >= PREFIX_BYTES) {
+                self.restore_sections(run, file).await;
+            }
             match self.detect_text(run, file, chunk.as_ref()) {
                 Some(true) => return Ok(Detection::Text(self.prefix.freeze())),
                 Some(false) => return Ok(Detection::Media(self.prefix.freeze())),
                 None => {}
             }
         }
+    }
+
+    async fn restore_sections(&self, run: &str, file: &str) {
+        let (registry, stream) = (self.registry, self.request.stream);
+        let may_need_section =
+            self.prefix[0] == 0 && !self.starts_with_section() && !paths::has_media_extension(file);
+        registry
+            .restore_sections(stream, run, may_need_section)
+            .await;
+        if self.starts_with_section() {
+            registry.lookups.lock().end_wait(stream, run);
+        }
+    }
+
+    fn starts_with_section(&self) -> bool {
+        matches!(self.prefix.get(4..8), Some(b"ftyp" | b"moov"))
     }
 
     /// `chunk` is the newest part of the prefix, or `None` at the body's end. Returns `None` if it needs more.
@@ -62,7 +81,7 @@ impl<'a> Detector<'a> {
             return Some(paths::is_text_file(file));
         }
         let is_unfinished = chunk.is_some() && self.prefix.len() <= MAX_INIT_BYTES;
-        let starts_with_section = matches!(self.prefix.get(4..8), Some(b"ftyp" | b"moov"));
+        let starts_with_section = self.starts_with_section();
         if starts_with_section || self.prefix.len() < PREFIX_BYTES {
             self.splitter.push_bytes(chunk.map_or(&[], |bytes| bytes));
         }

@@ -6,6 +6,7 @@ mod buffers;
 mod detection;
 mod events;
 mod file_names;
+mod lookups;
 mod outbox;
 mod sections;
 mod upload;
@@ -18,7 +19,7 @@ pub(crate) use outbox::Upload;
 use parking_lot::Mutex;
 pub(crate) use upload::{TextRequest, receive_text};
 
-use self::outbox::Outbox;
+use self::{lookups::Lookups, outbox::Outbox};
 use super::services::Services;
 use crate::core::{Failure, FailureReason};
 
@@ -30,6 +31,7 @@ pub(crate) struct TextRegistry {
     directory: PathBuf,
     services: Arc<Services>,
     outboxes: Mutex<BTreeMap<String, Arc<Outbox>>>,
+    lookups: Mutex<Lookups>,
 }
 
 impl TextRegistry {
@@ -39,6 +41,7 @@ impl TextRegistry {
             directory: services.context.node().data_dir.join("text"),
             services,
             outboxes: Mutex::default(),
+            lookups: Mutex::default(),
         };
         if registry.directory.exists() {
             for entry in std::fs::read_dir(&registry.directory)? {

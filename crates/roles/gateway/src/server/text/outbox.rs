@@ -129,6 +129,15 @@ impl Outbox {
         self.clone().write_sections().await
     }
 
+    /// Adds a section that the origins have kept, unless the gateway has one for that track.
+    pub fn restore_section(self: &Arc<Self>, run: &str, file: &str, init: Arc<InitSection>) {
+        let sections = &mut self.state.lock().sections;
+        if !sections.has_section(Some(run), file) {
+            sections.insert_section(Some(run), file, init);
+            tokio::spawn(self.clone().write_sections());
+        }
+    }
+
     /// Forgets the text track whose section was uploaded to `file`, which now has that of audio or video.
     pub fn forget_section(self: &Arc<Self>, run: Option<&str>, file: &str) {
         if run.is_none() {

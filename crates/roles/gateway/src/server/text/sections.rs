@@ -60,6 +60,13 @@ impl Sections {
         find_track(&name).map(|section| (name.clone(), section.init.clone()))
     }
 
+    /// Whether a section of the same track and extension as `file` exists.
+    pub fn has_section(&self, run: Option<&str>, file: &str) -> bool {
+        let name = paths::derive_init_track(file);
+        (self.0.iter())
+            .any(|section| section.matches_file(run, &name, file) && section.has_extension_of(file))
+    }
+
     /// Subtitles and an event track can differ only in their extensions.
     pub fn insert_section(&mut self, run: Option<&str>, file: &str, init: Arc<InitSection>) {
         let stored = StoredSection {

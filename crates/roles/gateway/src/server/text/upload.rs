@@ -7,7 +7,7 @@ use bytes::Bytes;
 use livetier_cmaf::{InitSection, Item, Splitter, is_event_section};
 use livetier_sequencer::{
     sources::EventUpload,
-    text::{CueClock, TextExtent, TextSender, TextUpload},
+    text::{CueClock, TextExtent, TextSection, TextSender, TextUpload},
 };
 use livetier_subtitles::{
     MAX_FILE_BYTES, TextError, TextInput, parse_webvtt_file, read_fragment, read_section,
@@ -143,7 +143,9 @@ pub(crate) async fn receive_text(
     };
     (forwarder.outbox.recent_files.lock()).insert_file(text_file, &input.cues)?;
     let extent = number.map_or(TextExtent::Unknown, TextExtent::Segment);
-    forwarder.forward_input(name, input, &[], extent).await
+    forwarder
+        .forward_input(name, input, &[], extent, None)
+        .await
 }
 
 impl Forwarder<'_> {
@@ -165,11 +167,11 @@ impl Forwarder<'_> {
         let (name, init) = section
             .as_ref()
             .ok_or_else(|| paths::describe_unknown_track(file, &[]))?;
+        let section = (matches!(item, Item::Init(_)) && run.is_some()).then(|| TextSection {
+            file: file.into(),
+            bytes: init.bytes.clone(),
+        });
         if is_event_section(&init.bytes) {
-            let Item::Fragment(bytes) = &item else {
-                return Ok(());
-            };
-            check_size(bytes.len())?;
             let upload = EventUpload {
                 stream: self.stream.into(),
                 gateway: self.gateway.into(),
@@ -177,8 +179,18 @@ impl Forwarder<'_> {
                 events: Vec::new(),
                 age_us: 0,
                 arrived_at_us: None,
+                section,
             };
-            return forward_events(&self.outbox, upload, bytes, init).await;
+            return match &item {
+                Item::Fragment(bytes) => {
+                    check_size(bytes.len())?;
+                    forward_events(&self.outbox, upload, bytes, init).await
+                }
+                Item::Init(_) if run.is_some() => {
+                    self.outbox.send_upload(Upload::Events(upload)).await
+                }
+                Item::Init(_) => Ok(()),
+            };
         }
         let mut input = read_section(init)?;
         if let Item::Fragment(bytes) = &item {
@@ -189,7 +201,7 @@ impl Forwarder<'_> {
             Item::Init(_) => TextExtent::Announced,
             Item::Fragment(_) => input.end_us.map_or(TextExtent::Unknown, TextExtent::Until),
         };
-        self.forward_input(name.clone(), input, &init.roles, extent)
+        self.forward_input(name.clone(), input, &init.roles, extent, section)
             .await
     }
 
@@ -199,6 +211,7 @@ impl Forwarder<'_> {
         input: TextInput,
         roles: &[String],
         extent: TextExtent,
+        section: Option<TextSection>,
     ) -> Result<(), Failure> {
         let upload = TextUpload {
             stream: self.stream.into(),
@@ -222,6 +235,7 @@ impl Forwarder<'_> {
             extent,
             age_us: 0,
             arrived_at_us: None,
+            section,
         };
         upload.validate().map_err(describe_invalid)?;
         self.outbox.send_upload(Upload::Text(upload.into())).await

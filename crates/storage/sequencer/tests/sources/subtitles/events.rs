@@ -82,6 +82,7 @@ pub fn create_event_upload(run: &str, events: Vec<SourceEvent>) -> EventUpload {
         events,
         age_us: 0,
         arrived_at_us: None,
+        section: None,
     }
 }
 

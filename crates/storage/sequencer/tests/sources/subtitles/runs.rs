@@ -1,6 +1,11 @@
 //! Cues live and die with their run.
 
-use super::*;
+use livetier_sequencer::{sources::EventUpload, text::TextSection};
+
+use super::{
+    events::{create_event_upload, send_events},
+    *,
+};
 
 fn create_file(run: &str, track: &str) -> TextUpload {
     let mut upload = create_upload(
@@ -193,4 +198,33 @@ fn repeated_fragment_is_no_step_back() {
         describe_cues(&fixture),
         "A0@0-15 A1@20-35 A2@40-55 A3@60-75 A4@80-95"
     );
+}
+
+#[test]
+fn origins_keep_the_sections_of_a_named_run() {
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..4000)]);
+    let sections = ["scte35/init.mp4", "text/init.mp4"].map(|file| TextSection {
+        file: file.into(),
+        bytes: "section".into(),
+    });
+    let [events, text] = sections.clone().map(Some);
+    send_events(
+        &mut fixture,
+        EventUpload {
+            section: events,
+            ..create_event_upload("A", Vec::new())
+        },
+    )
+    .unwrap();
+    send_text(
+        &mut fixture,
+        TextUpload {
+            section: text,
+            ..create_upload("A", &[], TextExtent::Announced)
+        },
+    )
+    .unwrap();
+    let fixture = run_with_text(fixture, vec![create_cue("A", 0, (0, 100, "first"))], 5);
+    assert_eq!(fixture.sequencer.list_run_sections(STREAM, "A"), sections);
+    assert_eq!(fixture.sequencer.list_run_sections(STREAM, "B"), []);
 }
