@@ -82,6 +82,15 @@ An upload first stated its age, which the origin subtracted from the time of rec
 after the run's last media, and its event was never published (T31). The gateway now states the arrival on the cluster clock, and asks for that clock if no
 recent reply has stated it. A tolerance alone could not work, since nothing bounds a request's delay.
 
+## Cues and events belong to runs
+
+Later testers found that both had a retention and an identity of their own, and lost confirmed ones in a dozen ways. Each has an entry in `bugs/`.
+`tests/sources/subtitles/random.rs` of the sequencer now checks that each cue and event of a published run appears once, on that run. It has restarts,
+standbys, holes, outages and repeated uploads, but models the gateway: its spool, its clocks and its HTTP side are not in it.
+
+Its first 1,000 seeds found unnamed uploads on the previous run. One of the next 50,000 (30462) dated an event that followed a hole by the media before
+the hole. The newest span now also claims the times after its end.
+
 ## The cost without subtitles
 
 An edge served 600 viewers of the reference stream at `--size-scale 0.02`, in a development build on three shared cores. Its CPU time in 10 s,

@@ -182,7 +182,9 @@ fn find_span(
         is_own(index) && (was_current || event.announced_us < spans[index].end_us)
     });
     let index = candidates.min_by_key(|index| {
-        let has_time = (spans[*index].start_us..spans[*index].end_us).contains(&event.time_us);
+        let span = &spans[*index];
+        let has_time = event.time_us >= span.start_us
+            && (event.time_us < span.end_us || *index == newest_index);
         compute_error_us(index) - i64::from(has_time) * SAME_TIMELINE_US
     })?;
     (wait_us <= 0 || wait_us.max(compute_error_us(&index)) <= tolerance_us).then_some(index)
