@@ -29,6 +29,11 @@ A shift is exactly contiguous unless the arrivals show a dropout of over 0.5 s, 
 - The next `mfhd` number seemed to prove a small overlap. In 2 of 4,000 seeds, a second encoder with the same run name had it. The segment number must now rise too.
 - A position from before a restart can be older than the spool, so a late request had a higher number (seed 2002918).
 - The request after a waiting forward jump looked like one after a loss, and overtook it.
+- The first fragment that a track has need not be its earliest, and can follow a step. It now waits for the rest of its burst, and a late request goes to the span with the nearer time.
+- Arrival times seemed good enough to align a track with a new period. After a stall they are not, so a track whose own times fit the period keeps them.
+
+A gateway that has missed everything before a step, or has lost its disk during it, still puts both sides into one source. The earlier side is then published
+after the later one (seeds 2000007559 and 2000014979).
 
 ## Tests and cost
 

@@ -16,12 +16,13 @@ The reader also gave up silently when a fragment had no room to be delayed, and 
 ## Fix
 
 - A sample is stored only if its range has a last sample at or after it. The fingerprints of a status show that.
-- The reader carries a delay into the following fragments, and gives each sample at least 1 µs. It leaves a repeated fragment alone.
+- The reader carries a delay into the following fragments if their order needs it, and gives each sample at least 1 µs. It leaves a repeated fragment alone.
 - The described end of a part always exceeds that of its predecessor, and never passes the next stored range. So the origins accept it.
 - Without a run name, a request with the next `mfhd` number continues its sender if it starts within that sender's last sample.
 
 The first idea was to give the reader the track's end across requests. A retried request would then be rewritten differently from
-its first copy, and be taken for a second encoder's. An overlap between requests therefore changes no byte.
+its first copy, and be taken for a second encoder's. An overlap between requests therefore changes no byte, unless their samples are out of order.
+Carrying every delay was wrong too: it pushed a request's last sample onto the first of the next request (seed 2000012132).
 
 The tests are in `scripted/media_path/confirmation.rs` of the gateway's simulation, and
-`overlap_of_a_whole_fragment_is_carried_into_the_next`. The fix costs one comparison for each sample.
+`delay_is_carried_into_the_next_fragment_only_if_the_order_needs_it`. The fix costs one comparison for each sample.

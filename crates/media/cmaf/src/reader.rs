@@ -108,7 +108,9 @@ impl FragmentReader {
         let (recent, identity) = (&mut self.recent_samples, (start_ticks, first.data.clone()));
         recent.retain(|(ticks, _)| (start_ticks - ticks).abs() < max_overlap_ticks);
         let overlapped = self.newest_ticks.filter(|&(last_ticks, end_ticks)| {
-            (start_ticks <= last_ticks || first.end_time() <= end_ticks)
+            // Only a fragment that is out of order passes a delay on, since the next may have another reader.
+            let has_room = last.decode_time >= end_ticks + samples.len() as i64;
+            (start_ticks <= last_ticks || (first.end_time() <= end_ticks && has_room))
                 && end_ticks - start_ticks < max_overlap_ticks
         });
         if overlapped.is_some() && recent.contains(&identity) {

@@ -278,20 +278,17 @@ fn overlap_of_whole_samples_is_removed_but_a_repetition_is_not() {
 }
 
 #[test]
-fn overlap_of_a_whole_fragment_is_carried_into_the_next() {
-    let reader = &mut FragmentReader::default();
-    let times = [
-        (Some(0), 3072),
-        (Some(1024), 1024),
-        (None, 1024),
-        (None, 1024),
-    ]
-    .map(|(time, duration)| {
-        let mut traf = TrackFragment::new(time, &[duration]);
-        traf.runs[0][0].2 = "equal".into();
-        read_audio_times(reader, &[traf]).unwrap()[0]
-    });
-    assert_eq!(times, [(0, 3072), (3072, 3073), (3073, 3074), (3074, 4096)]);
+fn delay_is_carried_into_the_next_fragment_only_if_the_order_needs_it() {
+    for (start_ticks, expected) in [
+        (2048, [(2048, 3072), (3072, 4096), (4096, 5120)]),
+        (0, [(4096, 4097), (4097, 4098), (4098, 4099)]),
+    ] {
+        let reader = &mut FragmentReader::default();
+        read_audio_times(reader, &[TrackFragment::new(Some(1024), &[3072])]).unwrap();
+        let times = [Some(start_ticks), None, None]
+            .map(|time| read_audio_times(reader, &[TrackFragment::new(time, &[1024])]).unwrap()[0]);
+        assert_eq!(times, expected);
+    }
 }
 
 #[test]

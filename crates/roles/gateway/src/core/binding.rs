@@ -33,6 +33,8 @@ pub(crate) struct Binding {
     pub latest_sample: Option<Fingerprint>,
     /// The latest fragment was accepted, so the next one follows it without a loss.
     pub is_continuous: bool,
+    /// The latest fragment precedes a step that its track has had.
+    pub is_before_step: bool,
 }
 
 impl Binding {
@@ -120,9 +122,7 @@ impl Binding {
         let later_delay_us = latest.and_then(|(bytes, latest_at_us)| {
             let later = Fragment::parse(bytes.clone(), &self.init).ok()?;
             let lead_us = later.end_us - fragment.end_us;
-            (0..=target.context.get_max_track_distance_us())
-                .contains(&lead_us)
-                .then_some(latest_at_us - info.end_us - lead_us)
+            (lead_us >= 0).then_some(latest_at_us - info.end_us - lead_us)
         });
         let order = Order {
             start_us: info.start_us,
@@ -131,7 +131,7 @@ impl Binding {
             delay_us: (arrived_at_us - info.end_us).min(later_delay_us.unwrap_or(i64::MAX)),
             segment_number: self.segment_number,
             sequence_number: info.sequence_number,
-            previous_us: self.latest_us,
+            previous_us: self.latest_us.filter(|_| !self.is_before_step),
             is_independent: fragment.independent,
         };
         let assignment = named.assign_source(run, (&info, &order), target.sources, &target.context);
@@ -139,6 +139,8 @@ impl Binding {
             self.unassigned.push_front(fragment);
             return None;
         };
+        let (current, current_shift_us) = named.get_source(run, &self.track);
+        self.is_before_step = (&source, shift_us) != (&current, current_shift_us);
         info.source.clone_from(&source);
         self.source = source;
         Some(

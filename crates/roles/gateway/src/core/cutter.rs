@@ -106,7 +106,7 @@ impl Cutter {
         };
         let start_us = media.get_time_us(index);
         part.init != media.init
-            || (start_us - part.get_end_us()).abs() > ROUNDING_TOLERANCE_US
+            || start_us - part.get_end_us() > ROUNDING_TOLERANCE_US
             || (index == 0 && media.fragment.starts_segment)
             || (media.is_key_frame(index) && is_separate_key_frame(part.key_frame_us, start_us))
             || part.count_bytes() + media.fragment.bytes.len() > MAX_FRAGMENT_BYTES

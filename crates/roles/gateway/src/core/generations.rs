@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     clock::TimeShift,
-    position::{Direction, Order, Placement, Position, Succession},
+    position::{Direction, Numbers, Order, Placement, Position, Succession},
     sources::derive_source_id,
     types::Context,
 };
@@ -45,6 +45,10 @@ struct Period {
     offset_us: i64,
     /// The end of the previous period, in its own decode times.
     previous_end_us: i64,
+    previous_generation: u32,
+    start_us: i64,
+    /// The difference between arrival and decode time at its start.
+    delay_us: i64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -69,13 +73,14 @@ pub(crate) struct Span {
     pub generation: u32,
     /// Added to the encoder's decode times.
     pub shift_us: i64,
-    /// A segment with a lower number belongs to an earlier span.
-    first_segment_number: Option<u64>,
+    /// The numbers and the encoder's decode time at its start, and at its end once it has ended.
+    first: (Numbers, i64),
+    last: (Numbers, i64),
 }
 
 #[derive(Clone, Copy)]
 struct Step {
-    /// The segment number, the `mfhd` number and the start of the fragment.
+    /// See [`Order::get_key`].
     key: (Option<u64>, u32, i64),
     direction: Direction,
     /// The running time at which it began to wait.
@@ -142,25 +147,28 @@ impl Generations {
         context: &Context,
     ) -> Option<Span> {
         let Some(position) = self.tracks.get(name).and_then(|track| track.position) else {
-            return Some(self.add_track(name, order, context));
+            return self.add_track(name, order, context);
         };
         let (period, track) = (self.period, self.tracks.get_mut(name)?);
         let succession = position.find_succession(order, placement);
-        let key = (order.segment_number, order.sequence_number, order.start_us);
+        let key = order.get_key();
         let waiting = track.step.take_if(|step| step.key == key);
         if succession != Succession::NextFragment
-            && let Some(span) = track.find_earlier_span(order.segment_number)
+            && (order.start_us - position.end_us).abs() > ROUNDING_US
+            && let Some(span) = track.find_earlier_span(order)
         {
             return Some(span);
         }
-        // A track that passes the end of its period without a step must stay with the others.
+        // A track that has had no step must stay with the others, once it has passed the end of its
+        // period, or if it has begun with the times of theirs.
+        let excess_us = order.start_us - period.previous_end_us;
+        let has_new_times = -excess_us > context.get_max_track_distance_us()
+            && (order.delay_us - period.delay_us).abs() <= context.get_target_duration_us();
         let is_left_behind = track.period != period
             && placement == Placement::Newest
             && order.is_independent
-            && order.start_us
-                > position
-                    .start_us
-                    .max(period.previous_end_us + MAX_STEP_DISTANCE_US);
+            && order.start_us > position.start_us
+            && (excess_us > MAX_STEP_DISTANCE_US || has_new_times);
         let follows_jump = (track.step).is_some_and(|step| {
             step.direction == Direction::Forward && step.key < key && step.key.2 < key.2
         });
@@ -171,22 +179,16 @@ impl Generations {
             self.is_changed |= track.record_fragment(order, context);
             return Some(track.span);
         };
-        let mut step = waiting.unwrap_or(Step {
-            key,
-            direction,
-            since_us: context.running_us,
-            delay_us: order.delay_us,
-        });
+        let mut step = waiting.unwrap_or(Step::new(order, direction, context));
         step.delay_us = step.delay_us.min(order.delay_us);
         if let Some(earlier) = &mut track.step
             && succession != Succession::NextFragment
             && earlier.key < key
         {
-            if (earlier.delay_us - order.delay_us).abs() <= context.get_max_track_distance_us() {
-                earlier.delay_us = earlier.delay_us.min(order.delay_us);
-            }
+            earlier.delay_us = earlier.delay_us.min(order.delay_us);
             return None;
         }
+        step.since_us = track.step.map_or(step.since_us, |other| other.since_us);
         track.step = Some(step);
         let resolution = self.resolve_step(name, (&position, &step), succession, context)?;
         Some(self.apply_resolution(name, resolution, (&position, &step), order, context))
@@ -205,21 +207,64 @@ impl Generations {
     }
 
     /// A track starts in the newest period, unless its first fragment is at the end of the previous one.
-    fn add_track(&mut self, name: &str, order: &Order, context: &Context) -> Span {
-        let distance_us = self.period.previous_end_us - order.start_us;
-        let is_late = (0..context.get_max_track_distance_us()).contains(&distance_us);
-        let mut tracks = self.tracks.values();
-        let (generation, period) = match is_late && self.period.index > 0 {
-            true => (tracks.find(|track| track.period != self.period))
-                .map_or((self.initial, Period::default()), |track| {
-                    (track.span.generation, track.period)
-                }),
-            false => (self.newest, self.period),
+    /// That fragment waits for earlier ones of the same burst, which may precede a step, and for the
+    /// decision on a step of another track that it follows.
+    fn add_track(&mut self, name: &str, order: &Order, context: &Context) -> Option<Span> {
+        let (period, span) = (self.period, self.get_span(name));
+        let mut steps = self
+            .tracks
+            .values()
+            .filter_map(|other| other.position.zip(other.step));
+        if steps.any(|(own, step)| {
+            order.start_us.abs_diff(step.key.2) < order.start_us.abs_diff(own.end_us)
+        }) {
+            return None;
+        }
+        let track = self.tracks.entry(name.into()).or_insert(TrackTimeline {
+            span,
+            ..TrackTimeline::default()
+        });
+        let step = Step::new(order, Direction::Forward, context);
+        let first = *track.step.get_or_insert(step);
+        if step.key < first.key {
+            track.step = Some(Step {
+                since_us: first.since_us,
+                ..step
+            });
+        }
+        let is_reordered =
+            context.running_us - first.since_us >= context.settings.reorder_timeout_us;
+        if order.sequence_number > 1 && (step.key > first.key || !is_reordered) {
+            return None;
+        }
+        let previous = Span {
+            generation: period.previous_generation,
+            last: (Numbers::default(), period.previous_end_us),
+            ..Span::default()
         };
-        let track = self.tracks.entry(name.into()).or_default();
-        (track.span.generation, track.period) = (generation, period);
-        track.position = Some(Position::new(order));
-        track.span
+        let distance_us = order.start_us.abs_diff(period.previous_end_us);
+        let is_late = order.start_us < period.previous_end_us
+            && distance_us < order.start_us.abs_diff(period.start_us)
+            && distance_us < context.get_max_track_distance_us() as u64;
+        (track.span, track.period) = match period.index > 0 && is_late {
+            true => (previous, Period::default()),
+            false => {
+                track
+                    .earlier_spans
+                    .extend((period.index > 0).then_some(previous));
+                let first = (order.get_numbers(), order.start_us);
+                (
+                    Span {
+                        generation: self.newest,
+                        first,
+                        ..Span::default()
+                    },
+                    period,
+                )
+            }
+        };
+        (track.position, track.step) = (Some(Position::new(order)), None);
+        Some(track.span)
     }
 
     fn resolve_step(
@@ -290,26 +335,40 @@ impl Generations {
         let seamless_us =
             old_us + position.compute_seamless_shift_us(order.start_us, step.delay_us);
         // Tracks with one clock must get exactly the same shift, whatever the jitter of their arrivals.
-        let select_shift = |ideal_us: i64, min_us: i64, tolerance_us: i64| {
+        let find_shift = |ideal_us: i64, min_us: i64, tolerance_us: i64| {
             let shifts_us = self.tracks.values().map(|other| other.span.shift_us);
             (shifts_us.chain([0]))
                 .filter(|&shift_us| {
                     shift_us >= min_us && (shift_us - ideal_us).abs() <= tolerance_us
                 })
                 .min_by_key(|shift_us| (shift_us - ideal_us).abs())
-                .unwrap_or(ideal_us.max(min_us))
         };
         let contiguous_us = old_us + position.end_us - order.start_us - ROUNDING_US;
         let shift_us = match resolution {
             Resolution::Continue => old_us,
-            Resolution::Shift => select_shift(seamless_us, contiguous_us, MAX_STEP_DISTANCE_US),
+            Resolution::Shift => {
+                find_shift(seamless_us, contiguous_us, MAX_STEP_DISTANCE_US).unwrap_or(seamless_us)
+            }
             Resolution::JoinPeriod => {
                 let min_us = match std::mem::replace(&mut generation, self.newest) == self.newest {
                     true => contiguous_us,
                     false => old_us - order.start_us,
                 };
                 let ideal_us = seamless_us - (self.period.offset_us - track.period.offset_us);
-                select_shift(ideal_us, min_us, context.get_max_track_distance_us())
+                let punctual_us = old_us + step.delay_us - self.period.delay_us;
+                // A stall can falsify the arrival times, so a track that fits the period's start needs none.
+                let (fitting_us, tolerance_us) = (
+                    old_us + self.period.start_us - order.start_us,
+                    context.get_max_track_distance_us(),
+                );
+                (find_shift(fitting_us, min_us, tolerance_us))
+                    .or(find_shift(
+                        punctual_us,
+                        min_us,
+                        context.get_target_duration_us(),
+                    ))
+                    .or(find_shift(ideal_us, min_us, tolerance_us))
+                    .unwrap_or(ideal_us.max(min_us))
             }
             Resolution::BeginPeriod => {
                 let is_back = step.direction == Direction::Back;
@@ -320,21 +379,30 @@ impl Generations {
                     index: self.period.index + 1,
                     offset_us: self.period.offset_us + seamless_us - shift_us,
                     previous_end_us: position.end_us,
+                    previous_generation: track.span.generation,
+                    start_us: order.start_us - old_us + shift_us,
+                    delay_us: step.delay_us + old_us - shift_us,
                 };
                 shift_us
             }
         };
         let track = self.tracks.get_mut(name).expect("it has had a fragment");
         if (generation, shift_us) != (track.span.generation, old_us) {
-            track.earlier_spans.push(track.span);
+            track.earlier_spans.push(Span {
+                last: (position.get_numbers(), position.end_us - old_us),
+                ..track.span
+            });
             if track.earlier_spans.len() > MAX_EARLIER_SPANS {
                 track.earlier_spans.remove(0);
             }
             track.span = Span {
                 generation,
                 shift_us,
-                first_segment_number: (order.segment_number)
-                    .filter(|_| order.segment_number >= position.segment_number),
+                first: match order.get_numbers() >= position.get_numbers() {
+                    true => (order.get_numbers(), order.start_us - old_us),
+                    false => Default::default(),
+                },
+                last: Default::default(),
             };
             track.position = Some(Position::new(&order.shift_times(shift_us - old_us)));
         } else {
@@ -345,16 +413,28 @@ impl Generations {
     }
 }
 
+impl Step {
+    fn new(order: &Order, direction: Direction, context: &Context) -> Self {
+        Self {
+            key: order.get_key(),
+            direction,
+            since_us: context.running_us,
+            delay_us: order.delay_us,
+        }
+    }
+}
+
 impl TrackTimeline {
-    fn find_earlier_span(&self, segment_number: Option<u64>) -> Option<Span> {
-        let is_before =
-            |span: &Span| segment_number.is_some() && segment_number < span.first_segment_number;
-        let mut spans = self.earlier_spans.iter().filter(|_| is_before(&self.span));
-        (spans
-            .clone()
-            .rfind(|span| !is_before(span))
-            .or(spans.next()))
-        .copied()
+    /// A fragment between the known ones of two spans belongs to that with the nearer time.
+    fn find_earlier_span(&self, order: &Order) -> Option<Span> {
+        let (number, time_us) = (order.get_numbers(), order.start_us - self.span.shift_us);
+        let mut later = self.span;
+        let spans = self.earlier_spans.iter().rev().take_while(|earlier| {
+            let (first, last) = (std::mem::replace(&mut later, **earlier).first, earlier.last);
+            number < first.0
+                && (number <= last.0 || time_us.abs_diff(last.1) < time_us.abs_diff(first.1))
+        });
+        spans.last().copied()
     }
 
     /// Returns whether the fragment is the first to show that the `mfhd` numbers have no order.

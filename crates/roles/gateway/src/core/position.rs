@@ -13,6 +13,9 @@ const MAX_LATE_US: i64 = 60_000_000;
 /// A smaller rise of a track's delay at a step is jitter, and no dropout.
 const MIN_DROPOUT_US: i64 = 500_000;
 
+/// The segment number and the `mfhd` number of a fragment.
+pub(crate) type Numbers = (Option<u64>, u32);
+
 /// What a fragment and its request say about its order. The times include the track's shift.
 #[derive(Clone, Copy)]
 pub(crate) struct Order {
@@ -84,6 +87,15 @@ pub(crate) struct Position {
 }
 
 impl Order {
+    /// Returns the segment number, the `mfhd` number and the start, by which a burst is sorted.
+    pub fn get_key(&self) -> (Option<u64>, u32, i64) {
+        (self.segment_number, self.sequence_number, self.start_us)
+    }
+
+    pub fn get_numbers(&self) -> Numbers {
+        (self.segment_number, self.sequence_number)
+    }
+
     pub fn shift_times(self, shift_us: i64) -> Self {
         Self {
             start_us: self.start_us + shift_us,
@@ -107,6 +119,10 @@ impl Position {
             has_unordered_numbers: false,
             is_live: true,
         }
+    }
+
+    pub fn get_numbers(&self) -> Numbers {
+        (self.segment_number, self.sequence_number)
     }
 
     pub fn record_fragment(&mut self, order: &Order, context: &Context) {

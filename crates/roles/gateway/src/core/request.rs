@@ -388,6 +388,7 @@ impl Request {
             latest_us: None,
             latest_sample: None,
             is_continuous: false,
+            is_before_step: false,
         });
     }
 
