@@ -203,9 +203,18 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let (rejoin_number, end_number) = (number, number + TRAILING_SEGMENTS + 2);
     for number in rejoin_number..end_number {
         let late_number = number - TRAILING_SEGMENTS;
-        encoder
-            .send_segments(&[1], late_number..late_number + 1)
-            .await;
+        let path = format!("chunk-stream1-{:05}.m4s", late_number + 1);
+        let body = encoder.create_parts(1, late_number).concat();
+        let (status, reply) = encoder.send_file(&path, body).await;
+        // The gateway knows of the gaps once it has uploaded the first late segment, and possibly before.
+        let is_refused = status == 409 && reply.contains("time_passed");
+        assert!(
+            match late_number < rejoin_number {
+                true => is_refused || (status == 200 && number == rejoin_number),
+                false => status == 200,
+            },
+            "segment {late_number} got {status}: {reply}"
+        );
         fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
         encoder.send_segments(&[0, 2], number..number + 1).await;
         // Longer than the interval at which the origin pads.
