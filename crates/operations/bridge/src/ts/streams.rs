@@ -12,6 +12,8 @@ use crate::{
 
 /// The start code, the stream's identifier and the length.
 const PES_PREFIX_BYTES: usize = 6;
+/// An adaptation field with only a program clock reference, which any packet of a frame can have.
+const CLOCK_FIELD_BYTES: usize = 8;
 const MAX_PES_BYTES: usize = 32 << 20;
 
 /// The fields of a transport stream packet that has a payload.
@@ -56,7 +58,13 @@ impl ElementaryStream {
             Some(0) if !self.has_counted => {}
             // A multiplexer may send a packet twice.
             Some(0) if packet.payload == self.previous_payload => return,
-            Some(_) => self.discard_pes(events),
+            Some(_) => {
+                // Files that are sent one after another each restart the counter.
+                if packet.starts_unit {
+                    self.finish_last_pes(events);
+                }
+                self.discard_pes(events);
+            }
         }
         packet.payload.clone_into(&mut self.previous_payload);
         if packet.starts_unit {
@@ -77,11 +85,13 @@ impl ElementaryStream {
         }
     }
 
-    /// Ends the stream. A PES packet without a length is complete if its last payload was stuffed, and
+    /// Ends the stream, or its part before a jump of the counter. A PES packet without a length is complete if its last payload was stuffed, and
     /// otherwise it has probably been cut.
     pub fn finish_last_pes(&mut self, events: &mut Vec<MediaEvent>) {
         let has_length = self.pes.as_deref().and_then(find_pes_length).is_some();
-        if has_length || self.previous_payload.len() < MAX_PAYLOAD_BYTES {
+        let is_stuffed =
+            ![0, CLOCK_FIELD_BYTES].contains(&(MAX_PAYLOAD_BYTES - self.previous_payload.len()));
+        if has_length || is_stuffed {
             self.finish_pes(events);
         }
     }

@@ -175,7 +175,7 @@ fn missing_packet_is_a_loss_and_a_repeated_one_is_not() {
         |bytes: Vec<u8>| Vec::from_iter(read_frames(&bytes).iter().map(Option::is_some));
     assert_eq!(list_frames([before, after].concat()), [true, false, true]);
     let without_frame = [&stream[..5 * PACKET_BYTES], &stream[8 * PACKET_BYTES..]].concat();
-    assert_eq!(list_frames(without_frame), [false, true]);
+    assert_eq!(list_frames(without_frame), [true, false, true]);
     assert_eq!(
         list_frames([before, &stream[5 * PACKET_BYTES..]].concat()),
         [true; 3]
