@@ -76,13 +76,13 @@ pub(crate) fn has_media_extension(file: &str) -> bool {
     has_extension(file, &AUDIO_EXTENSIONS) || has_extension(file, &VIDEO_EXTENSIONS)
 }
 
-/// Returns the track of the initialization section at `section`. `find_section` returns the section
+/// Returns the track of the initialization section at `section`, which media follows if `has_media`. `find_section` returns the section
 /// of a known track. If audio and video differ only in their extensions, the later one gets a suffix.
 pub(crate) fn name_track(
-    section: &SectionFile,
+    (section, has_media): (&SectionFile, bool),
     find_section: impl Fn(&str) -> Option<SectionFile>,
 ) -> Result<String, Failure> {
-    let mut name = match is_segment_file(section, &find_section) {
+    let mut name = match has_media && is_segment_file(section, &find_section) {
         true => derive_segment_track(&section.file),
         false => derive_init_track(&section.file),
     };
@@ -96,13 +96,18 @@ pub(crate) fn name_track(
     Ok(name)
 }
 
+/// Whether `file` ends with a number, and is not called an initialization section.
+pub(crate) fn may_be_segment(file: &str) -> bool {
+    split_segment_number(file).1.is_some() && !has_word(file, &SECTION_WORDS)
+}
+
 /// Whether the digits at the end of a file that starts with a section are a segment number, as in
-/// `hd/5.m4s`. In `audio2.mp4` and `init-stream1.m4s` they belong to the track's name.
+/// `hd/5.m4s`. In `audio2.mp4`, `video_360.m4s` and `init-stream1.m4s` they belong to the track's name.
 fn is_segment_file(
     section: &SectionFile,
     find_section: impl Fn(&str) -> Option<SectionFile>,
 ) -> bool {
-    let (file, (track, number)) = (&*section.file, split_segment_number(&section.file));
+    let (file, track) = (&*section.file, derive_segment_track(&section.file));
     let prefix =
         strip_extension(file).trim_end_matches(|character: char| character.is_ascii_digit());
     let has_own_word = !prefix.ends_with(|character: char| character.is_ascii_alphabetic());
@@ -111,11 +116,12 @@ fn is_segment_file(
             && has_word(&known.file, &SECTION_WORDS)
             && Path::new(&known.file).parent() == Path::new(file).parent()
     });
-    number.is_some()
-        && !has_word(file, &SECTION_WORDS)
+    let is_bare_number =
+        has_extension(file, &["m4s"]) && (prefix.is_empty() || prefix.ends_with('/'));
+    may_be_segment(file)
         && find_section(&derive_init_track(file)).is_none()
         && (has_word(prefix, &SEGMENT_WORDS)
-            || (has_own_word && (is_beside_section || has_extension(file, &["m4s"]))))
+            || (has_own_word && (is_beside_section || is_bare_number)))
 }
 
 /// Returns the known track of a request that starts with a fragment, and its segment number.
@@ -275,7 +281,7 @@ mod tests {
                 file: file.to_string(),
                 is_video: !split_extension(file).1.contains('a'),
             };
-            let name = name_track(&section, |name| tracks.get(name).cloned()).unwrap();
+            let name = name_track((&section, true), |name| tracks.get(name).cloned()).unwrap();
             tracks.insert(name, section);
         }
         tracks
@@ -328,6 +334,7 @@ mod tests {
             ),
             (&["init-0.m4s", "init-1.m4s"], &["0", "1"]),
             (&["hd.mp4", "hd2.mp4", "hd-3.mp4"], &["hd", "hd-3", "hd2"]),
+            (&["hd_360.m4s", "hd_720.m4s"], &["hd-360", "hd-720"]),
             (&["hd/720.mp4", "hd/1080.mp4"], &["hd-1080", "hd-720"]),
         ] {
             assert_eq!(Vec::from_iter(name_tracks(files).into_keys()), expected);

@@ -35,6 +35,8 @@ pub(crate) struct Binding {
     pub is_continuous: bool,
     /// The latest fragment precedes a step that its track has had.
     pub is_before_step: bool,
+    /// The reachable time since which the next fragment waits. That counts as a wait for its hole too.
+    pub held_since_us: Option<i64>,
 }
 
 impl Binding {
@@ -137,6 +139,7 @@ impl Binding {
         let assignment = named.assign_source(run, (&info, &order), target.sources, &target.context);
         let Some((source, shift_us)) = assignment else {
             self.unassigned.push_front(fragment);
+            (self.held_since_us).get_or_insert(target.context.reachable_us);
             return None;
         };
         let (current, current_shift_us) = named.get_source(run, &self.track);

@@ -308,13 +308,14 @@ impl Generations {
         // The period takes the encoder's own times from the track that has kept them.
         let has_least_shift = (peers.clone())
             .all(|(other, _)| other.span.shift_us.abs() >= track.span.shift_us.abs());
+        let step_us = step.key.2 + position.compute_seamless_shift_us(step.key.2, step.delay_us);
         if !is_ordered {
             None
         } else if is_behind {
             Some(Resolution::JoinPeriod)
         } else if is_common {
             (has_least_shift || is_overdue).then_some(Resolution::BeginPeriod)
-        } else if peers.any(|(_, own)| own.end_us > position.end_us + MAX_STEP_DISTANCE_US) {
+        } else if peers.any(|(_, own)| own.end_us > step_us + MAX_STEP_DISTANCE_US) {
             // The backlog of the others may still reach a time that lies ahead.
             (is_overdue || (is_reordered && !is_forward)).then_some(Resolution::Shift)
         } else {

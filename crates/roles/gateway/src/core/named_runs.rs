@@ -79,11 +79,11 @@ impl NamedRuns {
     pub fn name_track(
         &self,
         name: &str,
-        file: &str,
+        (file, has_media): (&str, bool),
         init: &InitSection,
     ) -> Result<String, Failure> {
         let find_section = |track: &str| self.runs.get(name)?.find_location(track);
-        paths::name_track(&SectionFile::new(file, init), find_section)
+        paths::name_track((&SectionFile::new(file, init), has_media), find_section)
     }
 
     /// Stores the section of `track`. Fails if the run has had another.

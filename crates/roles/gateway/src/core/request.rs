@@ -127,6 +127,15 @@ impl Request {
         while let Some((item, arrived_at_us, running_us)) = self.items.front().cloned() {
             let (Item::Init(bytes) | Item::Fragment(bytes)) = &item;
             let result = match &item {
+                // What follows the section shows whether the number in the path is that of a segment.
+                Item::Init(_)
+                    if self.items.len() == 1
+                        && self.end.is_none()
+                        && !self.has_section
+                        && paths::may_be_segment(&self.file) =>
+                {
+                    return None;
+                }
                 Item::Init(_) => {
                     let result = self.handle_section(bytes, target);
                     target
@@ -252,12 +261,12 @@ impl Request {
 
     fn handle_section(&mut self, bytes: &Bytes, target: &mut Target) -> Result<(), Failure> {
         let (init, context) = (InitSection::parse(bytes)?, target.context);
-        let previous = self.binding.take();
+        let (previous, has_media) = (self.binding.take(), self.items.len() > 1);
         if let Some(run) = &self.run {
             let named = &mut target.runs.named;
             let track = match previous {
                 Some(binding) => binding.track,
-                None => named.name_track(run, &self.file, &init)?,
+                None => named.name_track(run, (&self.file, has_media), &init)?,
             };
             self.section_conflict = named
                 .insert_section((run, &track), &self.file, &init, context.now_us)
@@ -268,7 +277,7 @@ impl Request {
         } else {
             (target.runs.fixed).handle_section(
                 self.id,
-                &self.file,
+                (&self.file, has_media),
                 init,
                 &context.to_fixed_url(),
             )?;
@@ -389,6 +398,7 @@ impl Request {
             latest_sample: None,
             is_continuous: false,
             is_before_step: false,
+            held_since_us: None,
         });
     }
 
@@ -411,6 +421,7 @@ impl Request {
                 named.has_conflict(run, &info.track) || named.is_section_repeated(run, &info.track)
             });
         binding.record_fragment(&mut info);
+        info.reachable_at_us = binding.held_since_us.take().unwrap_or(context.reachable_us);
         let id = target
             .sources
             .accept_fragment(info, media, may_follow_other_encoder, &context)?;

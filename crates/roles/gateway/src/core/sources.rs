@@ -127,7 +127,6 @@ impl Sources {
                 info.track, interval_us / 1000
             )));
         }
-        info.reachable_at_us = context.reachable_us;
         info.has_marks |= track.has_marks;
         info.key_frame_interval_us = track.key_frame_interval_us;
         info.previous_end_us = (info.previous_end_us).or(track.find_numbered_predecessor(&info));

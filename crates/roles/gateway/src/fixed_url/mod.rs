@@ -152,7 +152,7 @@ impl FixedUrlRuns {
     pub fn handle_section(
         &mut self,
         id: u64,
-        file: &str,
+        (file, has_media): (&str, bool),
         init: InitSection,
         context: &Context,
     ) -> Result<(), Failure> {
@@ -161,7 +161,9 @@ impl FixedUrlRuns {
         let request = self.requests.entry(id).or_default();
         let track = match &request.track {
             Some(track) => track.clone(),
-            None => paths::name_track(&location, |name| self.files.get(name).cloned())?,
+            None => {
+                paths::name_track((&location, has_media), |name| self.files.get(name).cloned())?
+            }
         };
         request.track = Some(track.clone());
         if !self.files.contains_key(&track) || track.starts_with(&paths::derive_init_track(file)) {

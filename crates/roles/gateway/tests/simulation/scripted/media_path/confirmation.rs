@@ -168,3 +168,15 @@ fn first_segment_of_a_second_encoder_does_not_replace_a_lost_one_with_other_numb
     assert!(find_source(SEGMENT_US).is_some());
     assert_ne!(find_source(0), find_source(SEGMENT_US));
 }
+
+#[test]
+fn numbered_sections_without_media_are_tracks() {
+    let mut fixture = Fixture::start();
+    for number in 0..2 {
+        let section = [build_section(true, number)];
+        (fixture.send_file(&format!("run=a/{number}.m4s"), section)).unwrap();
+        let path = format!("run=a/{number}_1.m4s");
+        fixture.send_file(&path, build_video(0, 0..10, 10)).unwrap();
+        assert_eq!(fixture.list_parts("a", &number.to_string()).len(), 1);
+    }
+}

@@ -261,7 +261,8 @@ fn segments_of_long_frames_are_listed_with_their_duration() {
 /// These have a step or an overlap together with a burst, a stall or a track that starts late.
 #[test]
 fn seeds_that_have_confused_the_sides_of_a_step_pass() {
-    for seed in [79, 1908, 2982, 4256, 9055, 12_132, 14_391].map(|offset| 2_000_000_000 + offset) {
+    let seeds = [79, 1908, 2982, 4256, 9055, 12_132, 14_391].map(|offset| 2_000_000_000 + offset);
+    for seed in seeds.into_iter().chain([1_000_004_165, 1_000_005_478]) {
         let violation = crate::run_seed(seed, true, crate::Scope::All, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
     }
