@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use livetier_timeline::{Epoch, Record};
 
-use super::{FeedTimeline, StreamText, feed::count_event_bytes};
+use super::{FeedTimeline, StreamText, TextSection, feed::count_event_bytes};
 use crate::{
     Outcome, Rejection, Sequencer,
     sources::{EventUpload, PublishedSpan, SourceEvent},
@@ -34,16 +34,26 @@ impl Sequencer {
         );
         let key = (timeline, String::new());
         self.check_text_stream_count(name)?;
-        self.check_run_not_excluded(name, &key.0)?;
+        if !upload.events.is_empty() {
+            self.check_run_not_excluded(name, &key.0)?;
+        }
         if let Ok(editor) = self.edit_stream(name, records) {
             editor.check_event_capacity(upload.events.iter().map(|event| &event.content))?;
         }
-        self.reserve_feed_capacity(name, &key, count_event_bytes(upload.events.iter()))?;
+        let section_bytes = upload.section.as_ref().map_or(0, TextSection::count_bytes);
+        self.reserve_feed_capacity(
+            name,
+            &key,
+            count_event_bytes(upload.events.iter()) + section_bytes,
+        )?;
         let feed = (self.text.0.entry(name.clone()).or_default().feeds)
             .entry(key.clone())
             .or_default();
         let arrived_at_us = received_at_us.saturating_sub(upload.age_us.max(0)).max(0);
         feed.updated_at_ms = self.clock_ms;
+        if upload.section.is_some() {
+            feed.section.clone_from(&upload.section);
+        }
         // The copies of an event are told apart by the stream, because two runs can send equal ones.
         (feed.events).extend(
             upload
@@ -172,7 +182,9 @@ fn find_span(
         is_own(index) && (was_current || event.announced_us < spans[index].end_us)
     });
     let index = candidates.min_by_key(|index| {
-        let has_time = (spans[*index].start_us..spans[*index].end_us).contains(&event.time_us);
+        let span = &spans[*index];
+        let has_time = event.time_us >= span.start_us
+            && (event.time_us < span.end_us || *index == newest_index);
         compute_error_us(index) - i64::from(has_time) * SAME_TIMELINE_US
     })?;
     (wait_us <= 0 || wait_us.max(compute_error_us(&index)) <= tolerance_us).then_some(index)
