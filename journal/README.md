@@ -41,6 +41,7 @@ reproduction scripts that entries name and `tests/cases/` no longer has are in c
 - [Origins in three sites](three-sites.md)
 - [Replaying the log of an earlier release](format-versions.md)
 - [Format version 3: tagged fields, and one frozen copy of the old rules](format-version-3.md)
+- [Version 4: an upgrade of one node at a time](version-4.md)
 
 ## Between tiers
 
