@@ -32,7 +32,11 @@ Those below 320 kB are the fixtures of `crates/storage/sequencer/tests/version_3
 the records did not: the subtitles' new hold timer ran under the old rules too. It had no effect there, but an origin with a snapshot
 from 0.3.0 would have had another value than its peers at the change to version 4.
 
+The reverse was checked once: 982 traces of the new tests and planner, with the rules of version 3 as the default, were replayed by 0.3.0.
+All gave the same records and state, except two whose tests select version 4.
+
 The origin's test replays the log of a real cluster of 0.3.0 to that cluster's snapshot. `rolling_upgrade.py` upgrades ten running nodes.
+In two runs in the documented order and one in the reverse, nothing was lost, and no viewer waited for over 0.8 s.
 
 ## Cost
 
