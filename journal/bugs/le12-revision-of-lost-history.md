@@ -11,8 +11,9 @@ accepted.
 ## Fix
 
 By the rules of version 4, a generation starts at a random offset, and a revision above the current one is stale. Clients
-send the highest revision that they have seen, so they would be refused for ever. Such a request therefore also begins a
-generation above its revision. That happens at most 8 times between recoveries, and for a lead of at most 256 generations.
+send the highest revision that they have seen, so they would be refused for ever. Such a request therefore also moves the
+revision above its own, at most 8 times between recoveries, and [never to another
+generation](rv1-replaced-origins-pass-fence.md).
 
 ## Other attempts
 

@@ -16,14 +16,15 @@ const GENERATION_REVISION_STEP: u64 = 1 << 40;
 const MAX_GENERATION_OFFSET: u64 = GENERATION_REVISION_STEP / 4;
 /// Limit what invalid revisions can do between two recoveries: see [`NameTable::skip_past_revision`].
 const MAX_SKIP_COUNT: u8 = 8;
-const MAX_SKIPPED_REVISIONS: u64 = 256 * GENERATION_REVISION_STEP;
+const MAX_SKIP_OFFSET: u64 = GENERATION_REVISION_STEP / 32;
+const MAX_SKIPPED_REVISION: u64 = GENERATION_REVISION_STEP / 4 * 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NameTable {
     pub revision: u64,
     /// The revision of the latest forced recovery, or of the conversion of an older format.
     pub generation_start: u64,
-    /// The generations that [`Self::skip_past_revision`] has begun since the latest recovery.
+    /// How often [`Self::skip_past_revision`] has had an effect since the latest recovery.
     #[serde(default, skip_serializing_if = "is_default")]
     pub skip_count: u8,
     /// None is ever removed, because a request can be delayed for any time. The steering policy has
@@ -88,12 +89,15 @@ impl NameTable {
         self.generation_start = self.revision;
     }
 
-    /// Begins a generation above `revision`, which a lost history has issued. Its client sends the
-    /// highest revision that it has seen, so all its requests would otherwise be stale.
+    /// Continues above `revision`, which a lost history has issued, and makes all earlier ones stale. Its
+    /// client sends the highest revision that it has seen, so all its requests would otherwise be stale.
+    ///
+    /// The generation never changes, because clients recognize replaced origins by a lower one.
     pub fn skip_past_revision(&mut self, revision: u64, seed: u64) {
-        if self.skip_count < MAX_SKIP_COUNT && revision - self.revision <= MAX_SKIPPED_REVISIONS {
-            (self.revision, self.skip_count) = (revision, self.skip_count + 1);
-            self.begin_generation(seed, RuleVersion::V4);
+        let generation_base = self.revision - self.revision % GENERATION_REVISION_STEP;
+        if self.skip_count < MAX_SKIP_COUNT && revision - generation_base <= MAX_SKIPPED_REVISION {
+            self.revision = revision + 1 + derive_identifier(revision, seed) % MAX_SKIP_OFFSET;
+            (self.generation_start, self.skip_count) = (self.revision, self.skip_count + 1);
         }
     }
 

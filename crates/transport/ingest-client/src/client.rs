@@ -23,7 +23,10 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    api::{ConflictReason, PartUpload, StreamDefinition, StreamStatus, TrackDefinition},
+    api::{
+        ConflictReason, GENERATION_REVISIONS, PartUpload, StreamDefinition, StreamStatus,
+        TrackDefinition,
+    },
     exchange::{Attempt, Reply, Request, get_unix_time_us},
     generation::GenerationFence,
     hedging::{HedgeSchedule, OriginHistory, PROBE_INTERVAL},
@@ -509,10 +512,7 @@ impl IngestClient {
             self.shared.revision.fetch_max(revision, Ordering::Relaxed);
             // Other replies need no quorum, so they can come from an origin that lags.
             if status.is_success() || matches!(status.as_u16(), 404 | 409) {
-                endpoints
-                    .generation
-                    .lock()
-                    .check_revision(origin, revision)?;
+                self.check_generation(endpoints, origin, revision)?;
             }
         }
         let location = response.headers().get(header::LOCATION);
@@ -525,6 +525,9 @@ impl IngestClient {
             body: (timeout_at(deadline, response.into_body().collect()).await??).to_bytes(),
         };
         attempt.locations = reply.list_locations();
+        if let Some(revision) = revision.filter(|_| reply.is_stale()) {
+            self.check_generation(endpoints, origin, revision)?;
+        }
         let is_final = !status.is_server_error() && !matches!(status.as_u16(), 408 | 429);
         anyhow::ensure!(
             is_final || reply.is_stale(),
@@ -532,6 +535,22 @@ impl IngestClient {
             reply.parse_error().error
         );
         Ok(reply)
+    }
+
+    /// Fails if a recovery has replaced `origin`. After a restore of an earlier generation, it forgets
+    /// the revisions of later ones, which the origins refuse.
+    fn check_generation(
+        &self,
+        endpoints: &Endpoints,
+        origin: usize,
+        revision: u64,
+    ) -> anyhow::Result<()> {
+        let mut fence = endpoints.generation.lock();
+        fence.check_revision(origin, revision)?;
+        if revision / GENERATION_REVISIONS < self.get_revision() / GENERATION_REVISIONS {
+            self.shared.revision.store(revision, Ordering::Relaxed);
+        }
+        Ok(())
     }
 }
 

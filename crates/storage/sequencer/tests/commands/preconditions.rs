@@ -415,7 +415,13 @@ fn revision_of_an_abandoned_history_is_stale_and_its_client_continues() {
             assert_eq!(result, Err(Rejection::StaleRequest), "seed {seed}");
             fixture.commit_requests(&[create_init("second")]);
         }
-        assert!(fixture.read_revision().revision > delayed.revision);
+        // Replaced origins must not reach the generation of their successors.
+        assert_eq!(fixture.sequencer.revision() >> 40, 1);
+        let has_same_generation = seed % 3 == 0;
+        assert_eq!(
+            fixture.read_revision().revision > delayed.revision,
+            has_same_generation
+        );
     }
 }
 
