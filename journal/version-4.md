@@ -36,7 +36,7 @@ The reverse was checked once: 982 traces of the new tests and planner, with the 
 All gave the same records and state, except two whose tests select version 4.
 
 The origin's test replays the log of a real cluster of 0.3.0 to that cluster's snapshot. `rolling_upgrade.py` upgrades ten running nodes.
-In two runs in the documented order and one in the reverse, nothing was lost, and no viewer waited for over 0.8 s.
+In three runs in the documented order and one in the reverse, nothing was lost, and no viewer waited for over 0.8 s.
 
 ## Cost
 

@@ -2,7 +2,8 @@
 
 LIVETIER_PREVIOUS names a binary of 0.3.0, which `scripts/build-previous c4b66b60` builds.
 Trigger: the order of docs/operations.md, which `--reverse` inverts. While the origins have both releases, one of each
-release loses its disk, and so needs a snapshot and all parts from its peers. `--control` restarts with 0.3.0.
+release loses its disk, and so needs a snapshot and all parts from its peers. The first origin also returns to 0.3.0
+once. `--control` restarts with 0.3.0.
 Expected: the record passes the checks of delivery_history.py, and no viewer of the live edge waits for over 2 s. Edges of
 both releases steer viewers to each other. The status shows the unfinished upgrade, and 0.3.0 refuses the data after it.
 """
@@ -106,6 +107,9 @@ async def upgrade_cluster(cluster) -> None:
             await check_steering(cluster)
         elif name in cluster.origins:
             await check_note(cluster, bool(old_origins))
+            if len(old_origins) == 2:
+                await replace_process(cluster, name, old_binary)
+                await replace_process(cluster, name, new_binary)
             # Both peers of the origin that loses its disk have the other release.
             if len(old_origins) in (1, 2):
                 emptied = name if len(old_origins) == 2 else old_origins[0]
