@@ -231,3 +231,5 @@ Runs with a reused name get no irregularity, and runs beside a random planner no
 | 1000010140 | A standby with more tracks never took over, since its gateway sent the part before a key frame only with that frame. | The key frame is predicted by the clock. |
 | 40006168 (G78), 1000007656 | A locked standby with more tracks took over at once, and its video then waited for a key frame. | The selected run continues up to that key frame. |
 | 60000465 | The rest of a run was passed over for its restart, because one copy of it had arrived late. | The rest comes first. |
+| 1100003666 | After a jump of 3 s, a restart seemed to overlap its predecessor, and lost its start. | Every jump that took no time is discounted. |
+| 1100002976 | Audio that began during a stall of the video started a period, and cut the video's segment. | It waits for two target durations. |

@@ -414,9 +414,12 @@ impl Planner<'_> {
         tracks: &MappedTracks,
     ) -> Option<Decision> {
         let (mut resumed_at_us, mut is_any_pending) = (None::<i64>, false);
+        let mut is_adjacent = true;
         for (&track, (_, recording)) in tracks {
             match self.find_resumption(grid, track, recording) {
-                Some((part, _)) => {
+                Some((part, msn)) => {
+                    is_adjacent &= msn <= get_next_common_msn(self.stream)
+                        && !grid.publication.cursors.contains_key(&track);
                     resumed_at_us = Some(resumed_at_us.unwrap_or(i64::MAX).min(part.arrived_at_us));
                 }
                 None => {
@@ -427,7 +430,11 @@ impl Planner<'_> {
         }
         // An attached track may be about to fill the time, or to reach the same hole.
         let since_us = resumed_at_us?.max(grid.publication.published_at_us);
-        let timeout_us = self.inputs.get_interval_us(source) + TRACK_DISCOVERY_US;
+        let mut timeout_us = self.inputs.get_interval_us(source) + TRACK_DISCOVERY_US;
+        // A track that starts late, in the very next segment, shows no hole in the others.
+        if is_adjacent {
+            timeout_us = timeout_us.max(2 * self.stream.definition.target_duration_us() as i64);
+        }
         if is_any_pending && !self.inputs.has_waited(source, since_us, timeout_us) {
             return None;
         }

@@ -381,7 +381,7 @@ impl Recording {
         let (mut later, mut offset_us) = (None, 0);
         let arrivals = spans.map(|(arrived_at_us, start_us, end_us)| {
             if let Some((later_at_us, later_us)) = later.replace((arrived_at_us, start_us))
-                && later_us - end_us > (later_at_us - arrived_at_us).max(0) + MAX_SEGMENT_US / 2
+                && later_us - end_us > (later_at_us - arrived_at_us).max(0) + MAX_REQUEST_DELAY_US
             {
                 offset_us += later_us - end_us;
             }
