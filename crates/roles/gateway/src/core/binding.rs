@@ -33,6 +33,10 @@ pub(crate) struct Binding {
     pub latest_sample: Option<Fingerprint>,
     /// The latest fragment was accepted, so the next one follows it without a loss.
     pub is_continuous: bool,
+    /// The latest fragment precedes a step that its track has had.
+    pub is_before_step: bool,
+    /// The reachable time since which the next fragment waits. That counts as a wait for its hole too.
+    pub held_since_us: Option<i64>,
 }
 
 impl Binding {
@@ -120,9 +124,7 @@ impl Binding {
         let later_delay_us = latest.and_then(|(bytes, latest_at_us)| {
             let later = Fragment::parse(bytes.clone(), &self.init).ok()?;
             let lead_us = later.end_us - fragment.end_us;
-            (0..=target.context.get_max_track_distance_us())
-                .contains(&lead_us)
-                .then_some(latest_at_us - info.end_us - lead_us)
+            (lead_us >= 0).then_some(latest_at_us - info.end_us - lead_us)
         });
         let order = Order {
             start_us: info.start_us,
@@ -131,14 +133,17 @@ impl Binding {
             delay_us: (arrived_at_us - info.end_us).min(later_delay_us.unwrap_or(i64::MAX)),
             segment_number: self.segment_number,
             sequence_number: info.sequence_number,
-            previous_us: self.latest_us,
+            previous_us: self.latest_us.filter(|_| !self.is_before_step),
             is_independent: fragment.independent,
         };
         let assignment = named.assign_source(run, (&info, &order), target.sources, &target.context);
         let Some((source, shift_us)) = assignment else {
             self.unassigned.push_front(fragment);
+            (self.held_since_us).get_or_insert(target.context.reachable_us);
             return None;
         };
+        let (current, current_shift_us) = named.get_source(run, &self.track);
+        self.is_before_step = (&source, shift_us) != (&current, current_shift_us);
         info.source.clone_from(&source);
         self.source = source;
         Some(
