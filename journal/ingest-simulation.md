@@ -233,3 +233,13 @@ Runs with a reused name get no irregularity, and runs beside a random planner no
 | 60000465 | The rest of a run was passed over for its restart, because one copy of it had arrived late. | The rest comes first. |
 | 1100003666 | After a jump of 3 s, a restart seemed to overlap its predecessor, and lost its start. | Every jump that took no time is discounted. |
 | 1100002976 | Audio that began during a stall of the video started a period, and cut the video's segment. | It waits for two target durations. |
+
+After these fixes, seeds that nobody had debugged against gave:
+
+| Seeds, with run names | Failed | Properties |
+|---|---|---|
+| 25,000 from 80,000,000 | 3 | 5 and 6 |
+| 5,000 from 1,200,000,000 | 3 | 5 and 6 |
+
+A little earlier, 3 of 25,000 from 70,000,000 failed (two of property 4), 23 of 10,000 from 1,100,000,000, and 22 of 5,000 from
+2,100,000,000. The last two include wrong and repeated media, where the gateway meets a jump beside another fault.

@@ -54,9 +54,33 @@ fn delayed_request_after_a_gateway_restart_opens_no_source() {
 #[test]
 fn seeds_that_have_failed_with_run_names_pass() {
     for seed in [
-        10_004_944, 10_013_103, 10_045_435, 10_047_448, 10_048_998, 10_098_333, 10_099_621,
-        20_029_176, 30_020_671, 30_030_687, 33_005_666, 34_001_624, 40_006_168, 40_018_522,
-        40_020_198, 60_000_465, 60_001_628, 1_000_001_417, 1_000_002_029, 1_000_002_450, 1_000_003_107, 1_000_004_345, 1_000_004_865, 1_000_007_656, 1_000_010_140, 1_100_002_976, 1_100_003_666,
+        10_004_944,
+        10_013_103,
+        10_045_435,
+        10_047_448,
+        10_048_998,
+        10_098_333,
+        10_099_621,
+        20_029_176,
+        30_020_671,
+        30_030_687,
+        33_005_666,
+        34_001_624,
+        40_006_168,
+        40_018_522,
+        40_020_198,
+        60_000_465,
+        60_001_628,
+        1_000_001_417,
+        1_000_002_029,
+        1_000_002_450,
+        1_000_003_107,
+        1_000_004_345,
+        1_000_004_865,
+        1_000_007_656,
+        1_000_010_140,
+        1_100_002_976,
+        1_100_003_666,
     ] {
         let violation = run_seed(seed, true, Scope::All, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
@@ -66,7 +90,14 @@ fn seeds_that_have_failed_with_run_names_pass() {
 #[test]
 #[ignore = "these seeds leave media unpublished, or resume late: see G78 in docs/known-issues.md"]
 fn known_failures_with_run_names_pass() {
-    for seed in [7_008_599, 51_020_087, 70_002_892, 70_004_298, 70_015_557, 1_100_000_722] {
+    for seed in [
+        7_008_599,
+        51_020_087,
+        70_002_892,
+        70_004_298,
+        70_015_557,
+        1_100_000_722,
+    ] {
         let violation = run_seed(seed, true, Scope::All, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
     }
