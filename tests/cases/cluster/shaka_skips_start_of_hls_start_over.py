@@ -3,9 +3,10 @@
 Promise: `?start=` gives a live stream from the segment that contains that time, and Shaka begins there.
 Trigger: stock Shaka opens `master.m3u8?start=` 60 s behind the live edge, well inside the window, over a round trip of
   50 ms. Shaka takes the playlist's duration for a sliding window, whose start moves with its clock between two reloads.
-  `EXT-X-START:TIME-OFFSET=0.001` puts the position on that start, so `onPollWindow_` seeks `safeSeekOffset` (5 s) ahead.
+  If `EXT-X-START` puts the position on that start, `onPollWindow_` seeks `safeSeekOffset` (5 s) ahead.
 Expected: each of four players plays the 4 s of media from `start` on.
 --control adds an `end` in the past, which makes the playlist a finished one. --helpers adds the modules of docs/players.md.
+`msn=0` starts at the stream's first segment, before which the playlist can list none.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ import time
 
 from support.browser import create_distant_edge_url, run_player_case
 from support.demo_stream import STREAM, fetch_segment_dates, start_demo
-from support.environment import IS_CONTROL, log_event
+from support.environment import IS_CONTROL, get_option, log_event
 
 ROUND_TRIP_S = 0.05
 PLAYER_COUNT = 4
@@ -24,7 +25,7 @@ READ_DATE_OF_TIME_ZERO = "player.getPlayheadTimeAsDate() / 1000 - document.query
 async def run_scenario(cluster, browser):
     await start_demo(cluster, 120)
     edge_url = create_distant_edge_url(cluster, "edge-1", ROUND_TRIP_S)
-    start_s = (await fetch_segment_dates(cluster))["video"][30][0] + 0.5
+    start_s = (await fetch_segment_dates(cluster))["video"][get_option("msn", 30)][0] + 0.5
     query = f"start={start_s:.3f}" + (f"&end={start_s + 30:.3f}" if IS_CONTROL else "")
     for _ in range(PLAYER_COUNT):
         player = await browser.open_player("shaka", f"{edge_url}/live/{STREAM}/master.m3u8?{query}")

@@ -450,7 +450,10 @@ class HistoryChecker:
         error_s = 0 if first.date is None else first.date - stream.first_date - first.msn * SEGMENT_DURATION_S
         self.require("P2b", abs(error_s) < 0.002, exchange, f"the date of msn={first.msn} is off by {error_s} s")
         if exchange.clip and "SKIP" not in playlist.tags and stream.window_s > 600:
-            start_s = max(exchange.clip[0] - stream.first_date, 0) - first.msn * SEGMENT_DURATION_S
+            offset_s = float(playlist.tags["START"].removeprefix("TIME-OFFSET="))
+            skipped_count = int(offset_s // SEGMENT_DURATION_S)
+            self.require("clip", skipped_count <= (not playlist.ended), exchange, f"the offset is {offset_s} s")
+            start_s = max(exchange.clip[0] - stream.first_date, 0) - (first.msn + skipped_count) * SEGMENT_DURATION_S
             self.require("clip", -0.002 <= start_s < 2.002, exchange, f"start is {start_s:.3f} s into the playlist")
         if playlist.ended:
             excess_s = stream.first_date + end_index * PART_DURATION_US / 1e6 - ((exchange.clip or (0, 0))[1] or 0)

@@ -42,6 +42,7 @@ async fn convert_source(
     feed.finish(reader.finish()).await.unwrap();
 
     let mut input = receiver.recv().await.unwrap();
+    assert!(!input.copies_audio);
     let (tracks, chunks) = probe_input(&mut input).await.unwrap();
     let outputs = plan_outputs(&tracks, input.copies_audio, encodes_ladder).unwrap();
     assert!(
