@@ -16,6 +16,8 @@ The find suggested a new period at the origins instead. That was not built, sinc
 The tests are `lengthened_sample_becomes_a_hole_unless_all_are_long`, which used to expect an audio frame of 0.83 s to stay, and
 `video_that_pauses_between_key_frames_is_published_whole`.
 
+A model tester showed that the first fix cut holes into complete audio whose timestamps come in bursts (RW5). The limit stays at 1 s after a frame of under 10 ms.
+
 ## What remains
 
 Audio dropouts of up to 0.11 s still accumulate in a browser. Collecting them into one hole needs state across requests, which two gateways of one run

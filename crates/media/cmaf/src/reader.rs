@@ -17,6 +17,9 @@ const MIN_VIDEO_HOLE_US: i64 = 2_000_000;
 /// A player ignores the duration of an audio frame, and plays the next one that much too early. The
 /// longest real frames have 128 ms.
 const MIN_AUDIO_HOLE_US: i64 = 130_000;
+/// A shorter audio frame has the timestamp of a burst, and the long one after it makes up for that.
+const MIN_AUDIO_FRAME_US: i64 = 10_000;
+const MIN_BURST_HOLE_US: i64 = 1_000_000;
 const MIN_HOLE_RATIO: u32 = 2;
 /// A longer step back is a jump of the timestamps, and not jitter.
 pub const MAX_OVERLAP_US: i64 = 1_000_000;
@@ -128,10 +131,6 @@ impl FragmentReader {
     }
 
     fn shorten_samples_at_holes(&mut self, samples: &mut [Sample], init: &InitSection) {
-        let min_hole_us = match init.is_video() {
-            true => MIN_VIDEO_HOLE_US,
-            false => MIN_AUDIO_HOLE_US,
-        };
         for index in 0..samples.len() {
             let next_duration = samples.get(index + 1).map(|next| next.duration);
             let regular_duration =
@@ -139,6 +138,11 @@ impl FragmentReader {
             let sample = &mut samples[index];
             let duration_us = init.convert_to_us(sample.duration.into());
             let spans_hole = regular_duration.map_or(duration_us > MAX_DURATION_US, |regular| {
+                let min_hole_us = match init.convert_to_us(regular.into()) {
+                    _ if init.is_video() => MIN_VIDEO_HOLE_US,
+                    MIN_AUDIO_FRAME_US.. => MIN_AUDIO_HOLE_US,
+                    _ => MIN_BURST_HOLE_US,
+                };
                 duration_us > min_hole_us && sample.duration / MIN_HOLE_RATIO > regular
             });
             if spans_hole {

@@ -418,7 +418,8 @@ impl Request {
             && media.init.is_video()
             && !is_independent
             && run.is_some_and(|run| {
-                named.has_conflict(run, &info.track) || named.is_section_repeated(run, &info.track)
+                named.has_conflict(run, &info.track)
+                    || (!self.has_section && named.is_section_repeated(run, &info.track))
             });
         binding.record_fragment(&mut info);
         info.reachable_at_us = binding.held_since_us.take().unwrap_or(context.reachable_us);
@@ -494,6 +495,7 @@ impl Request {
         }
         if let (Some(run), Some(binding)) = (&self.run, &self.binding)
             && self.has_section
+            && is_complete
             && binding.init.is_video()
             && binding.latest_us.is_none()
             && runs.named.find_expected_us(run, &binding.track).is_some()

@@ -180,3 +180,17 @@ fn numbered_sections_without_media_are_tracks() {
         assert_eq!(fixture.list_parts("a", &number.to_string()).len(), 1);
     }
 }
+
+#[test]
+fn request_that_is_cut_after_its_section_can_be_repeated() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..30).unwrap();
+    let id = fixture.open_request("run=a/video.mp4", [build_section(true, 0)]);
+    let failure = FailureReason::Interrupted.with_message("the connection was reset");
+    fixture
+        .stream
+        .finish_request(id, Err(failure), fixture.time);
+    let items = [vec![build_section(true, 0)], build_video(0, 30..40, 10)];
+    assert_eq!(fixture.send_file("run=a/video.mp4", items.concat()), Ok(()));
+    assert_eq!(fixture.send_video(40..50), Ok(()));
+}
