@@ -216,7 +216,7 @@ tracks by index, start one kind late, have epoch times on a grid of their own, j
 they also overlap and step back. A second generator draws these, so the lower seeds keep their scenarios. Property 7 applies to all seeds.
 
 The checker had to learn three things. A sample keeps its presentation time, and an overlap may delay its decode time by one frame. A
-segment may declare the time of a jump. And a track is not owed if another final run lacks it, and has one that its own run lacks.
+segment may declare the time of a jump, or of a hole after which one of several renditions rejoins it. And a track is not owed if another final run lacks it, and delivers one that its own run lacks.
 Runs with a reused name get no irregularity, and runs beside a random planner no step back.
 
 | Seed | What it showed | Fix |

@@ -160,18 +160,24 @@ impl Checker<'_> {
         let Some(run) = self.scenario.runs.iter().find(is_live) else {
             return Ok(0);
         };
-        // Only one run is published. If another has a track that `run` lacks, that may be the one.
-        let has_role = |run: &Run, role| run.tracks.iter().any(|track| track.role == role);
-        let rivals = self.scenario.runs.iter().filter(|other| {
-            other.settings.is_final && other.tracks.iter().any(|track| !has_role(run, track.role))
-        });
-        let roles = run.tracks.iter().map(|track| track.role).filter(|&role| {
-            rivals.clone().all(|other| {
-                let mut tracks = other.tracks.iter().filter(|track| track.role == role);
-                tracks.any(|track| self.input.is_publishable(*track.samples.last().unwrap()))
-            })
-        });
-        for role in roles {
+        // Only one run is published. If another delivers a track that `run` lacks, that may be the one.
+        let list_roles = |other: &Run| {
+            let tracks = other.tracks.iter().filter(|track| {
+                (track.samples.last()).is_some_and(|id| self.input.is_publishable(*id))
+            });
+            BTreeSet::from_iter(tracks.map(|track| track.role))
+        };
+        let own_roles = BTreeSet::from_iter(run.tracks.iter().map(|track| track.role));
+        let final_runs = self
+            .scenario
+            .runs
+            .iter()
+            .filter(|other| other.settings.is_final);
+        let rivals = final_runs
+            .map(list_roles)
+            .filter(|roles| !roles.is_subset(&own_roles));
+        let roles = rivals.fold(own_roles.clone(), |roles, other| &roles & &other);
+        for &role in &roles {
             let samples = self.output.tracks.iter().flatten();
             let samples = samples.filter(|sample| self.scenario.get_track(sample.id).role == role);
             let samples = Vec::from_iter(samples.filter(|sample| sample.time_us > faults_end_us));
@@ -206,7 +212,7 @@ impl Checker<'_> {
                 "track {role} skips at capture time {covered_us}, and the faults end at {faults_end_us}"
             );
         }
-        Ok(1)
+        Ok((!roles.is_empty()).into())
     }
 
     /// Property 7: while some run sends usable media, the stream advances within three target durations.

@@ -187,9 +187,18 @@ impl Decoder<'_> {
             {
                 (error_us, hole_us) = (0, 0);
             } else if let Some(last) = samples.last().filter(|last| last.id.run == ids[0].run) {
-                // A segment may declare the time of a jump, or of a hole after which it is rejoined.
+                // A segment may declare the time of the run's jump. It may declare that of a hole only if
+                // one of several renditions rejoins it at a key frame.
+                let video_count = self.scenario.runs[ids[0].run].settings.video_track_count;
+                let is_rejoined =
+                    video_count > 1 && ids[0].track < video_count && ids[0].is_key_frame;
+                let count = match is_rejoined {
+                    true => 1,
+                    false => ids[0].index as i64 - last.id.index as i64,
+                };
                 let [from, to] = [last.id, ids[0]].map(|id| track.get_decode_ticks(id.index));
-                hole_us += (to - from - track.sample_ticks).max(0) * SECOND_US / track.timescale;
+                hole_us +=
+                    (to - from - count * track.sample_ticks).max(0) * SECOND_US / track.timescale;
             }
             let overlap_us = track.overlap_ticks * SECOND_US / track.timescale;
             error_us += ids.len() as i64 * track.sample_ticks * SECOND_US / track.timescale

@@ -51,6 +51,8 @@ struct Fixture {
     limits: Option<StreamLimits>,
     /// The replies keep the limits of the origins instead.
     has_real_limits: bool,
+    /// The origins may reject an append.
+    allows_rejections: bool,
     time: Time,
     replies: BTreeMap<RequestId, Result<(), Failure>>,
     reports: Vec<Failure>,
@@ -69,6 +71,7 @@ impl Fixture {
             is_reachable: true,
             limits: Some(LIMITS),
             has_real_limits: false,
+            allows_rejections: false,
             time,
             replies: BTreeMap::new(),
             reports: Vec::new(),
@@ -154,6 +157,7 @@ impl Fixture {
                     let mut status = match result {
                         Ok(status) => status,
                         Err(rejection) => {
+                            assert!(self.allows_rejections, "{rejection}");
                             let error = CallError::Invalid(rejection.to_string());
                             self.stream.handle_origin_reply(id, Err(error), self.time);
                             continue;

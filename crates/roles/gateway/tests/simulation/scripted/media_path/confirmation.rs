@@ -110,6 +110,7 @@ fn flipped_bit_anywhere_in_a_spool_file_costs_at_most_one_fragment() {
 #[test]
 fn rejection_by_the_origins_is_passed_to_the_encoder() {
     let mut fixture = Fixture::start();
+    fixture.allows_rejections = true;
     let sequencer = &mut fixture.origins.sequencer;
     *sequencer = Default::default();
     for index in 0..livetier_sequencer::MAX_STREAMS {
