@@ -126,7 +126,7 @@ fn copies_of_a_run_on_two_gateways_repeat_nothing() {
 }
 
 #[test]
-#[ignore = "some of these seeds give wrong or repeated media: see G4 and G75 in docs/known-issues.md"]
+#[ignore = "some of these seeds give wrong or repeated media: see G4 in docs/known-issues.md"]
 fn known_failures_at_a_fixed_url_confuse_no_runs() {
     assert_safety_at_a_fixed_url(&[
         4188, 4210, 4230, 5422, 8407, 10_722, 12_975, 14_680, 18_013, 18_958, 22_195, 23_619,
