@@ -12,10 +12,11 @@ loaded segment for loaded once the playlist is not live.
 | End a clip when the next segment begins | The tester's patch. It leaves a stream's end unfixed, and a clip stays live if its encoder stops at its end. |
 | **Decide by the request** | A blocking reload that lacks a part gets the playlist without the end tag, and without a hint. The next one gets the tag. |
 
-The next reload would race with the part's download, so it is held for two part targets. A player holds back three.
+The next reload would race with the part's download, so it is held for 300 ms. The first choice was two part targets,
+which the case V8 caught: that exceeds the 600 ms after which our Shaka configuration repeats a request, so Shaka never got the tag.
 This also fixes V11's remainder: no viewer needs the parts of an ended playlist any longer.
 
-**Cost.** A player learns of the end up to two part targets later. A reload without `_HLS_msn` is not protected.
+**Cost.** A player learns of the end up to 300 ms later. A reload without `_HLS_msn` is not protected.
 
 **Tests.** `scheduled_clips.rs`, `end_tag_follows_the_last_part_and_has_no_part_that_outlasts_the_other_kind`,
-`blocking_reload_gets_the_end_tag_two_part_targets_after_its_arrival`, and the case PL1.
+`blocking_reload_gets_the_end_tag_after_a_delay_within_the_players_timeout`, and the case PL1.

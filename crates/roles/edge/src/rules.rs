@@ -25,8 +25,8 @@ pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_PLAYLIST_LAG: Duration = Duration::from_secs(3);
 /// A part this many indices beyond the preload hint is still held.
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
-/// In part targets. A player holds back three, so it has not reached the end by then.
-const END_TAG_DELAY: u32 = 2;
+/// Each attempt waits this long, so it must be well below the shortest timeout of a player: 600 ms in `web/`.
+const END_TAG_DELAY: Duration = Duration::from_millis(300);
 /// In part targets. A key frame overruns its interval by 0.6 on a saturated thread, and by 1 on a link.
 const MAX_ROUND_DELAY: f64 = 0.75;
 
@@ -220,7 +220,7 @@ impl DecisionInputs<'_> {
         if needs_barrier && !self.timeline.is_after(self.arrived_at) {
             return self.hold(Decision::WaitForProbe, self.timeline);
         }
-        let end_tag_at = self.arrived_at + END_TAG_DELAY * self.limits.part_target;
+        let end_tag_at = self.arrived_at + END_TAG_DELAY;
         match is_last_reload && self.now < end_tag_at && !self.timeline.is_closing {
             true => Decision::WaitForProbe,
             false => Decision::Serve,
@@ -404,13 +404,13 @@ mod tests {
     }
 
     #[test]
-    fn blocking_reload_gets_the_end_tag_two_part_targets_after_its_arrival() {
+    fn blocking_reload_gets_the_end_tag_after_a_delay_within_the_players_timeout() {
         let (arrived_at, limits) = (Instant::now(), StreamLimits::from(&build_definition(1)));
         let confirmation = Confirmation::new(arrived_at);
-        for (is_last_reload, part_count, expected) in [
+        for (is_last_reload, held_ms, expected) in [
             (false, 0, Decision::Serve),
-            (true, 1, Decision::WaitForProbe),
-            (true, 2, Decision::Serve),
+            (true, 250, Decision::WaitForProbe),
+            (true, 300, Decision::Serve),
         ] {
             let inputs = DecisionInputs {
                 limits: &limits,
@@ -419,7 +419,7 @@ mod tests {
                 timeline: confirmation,
                 listing: confirmation,
                 arrived_at,
-                now: arrived_at + part_count * limits.part_target,
+                now: arrived_at + Duration::from_millis(held_ms),
             };
             assert_eq!(
                 inputs.decide_ended_playlist(is_last_reload, false),
