@@ -6,7 +6,6 @@ Expected: three tracks with all their frames, as in release 0.3.0.
 --control: the extension is `mp4`.
 """
 
-
 from support.environment import IS_CONTROL, get_option, log_event
 from support.ffmpeg import DASH_MUXER, FIXED_GOP, MP4_MUXER, start_dash_output, wait_for_exit
 from support.gateway import GatewayCluster, list_gateway_errors
