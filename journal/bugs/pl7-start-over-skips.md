@@ -18,5 +18,5 @@ froze Shaka for good with a rendition switch at the live edge: an EVENT playlist
 
 Beginning later, as proposed for PL8, would withhold media that exists.
 
-**Tests.** `live_start_over_lists_the_previous_segment_and_starts_after_it`, `buffer_depth_covers_the_oldest_segment_after_an_outage`, the unplayed
-time and the rate in `clips.spec.ts`, and the cases of these identifiers.
+**Tests.** `live_start_over_lists_the_previous_segment_and_starts_after_it`, `buffer_depth_covers_the_oldest_segment_after_an_outage`, the first played
+position and the rate in `clips.spec.ts`, and the cases of these identifiers.

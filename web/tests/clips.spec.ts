@@ -45,17 +45,28 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
     const getTime = await publishHistory(cluster, processes, stream);
     const openRange = (query: string) =>
       openPlayer(kind, cluster.buildPlaybackUrl(stream, `${file}?${query}`));
+    // A live HLS clip also lists the 2 s before it, which a player may load but must not play.
+    const isHls = file === "master.m3u8";
+    const expectPlaybackFromStart = async (player: Player) => {
+      const { playedFromSeconds, bufferedFromSeconds } = await player.getState();
+      const startSeconds = isHls ? 2 : bufferedFromSeconds;
+      expect(Math.abs(playedFromSeconds - startSeconds)).toBeLessThan(0.5);
+    };
+    const expectStartOver = async (player: Player) => {
+      const msns = (await listSegments(player)).filter((msn) => !isHls || msn !== 19);
+      expect(msns.slice(0, 3)).toEqual([20, 21, 22]);
+      await expectPlaybackFromStart(player);
+    };
 
     await test.step("start-over", async () => {
       const date = new Date(1000 * getTime(20)).toISOString();
       const player = await openRange(`start=${date}&steering=true`);
       await player.playFor(6);
-      expect((await listSegments(player)).slice(0, 3)).toEqual([20, 21, 22]);
-      const { latencies, unplayedSeconds, playbackRate } = await player.getState();
+      await expectStartOver(player);
+      const { latencies, playbackRate } = await player.getState();
       // The start is 80 s before the end of the history. The upper bound only excludes wrong dates.
       expect(latencies.at(-1)).toBeGreaterThan(75);
       expect(latencies.at(-1)).toBeLessThan(1000);
-      expect(unplayedSeconds).toBeLessThan(0.5);
       expect(playbackRate).toBe(1);
       await player.page.close();
     });
@@ -75,7 +86,7 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       await clip.waitUntil(({ playedSeconds }) => playedSeconds > 5);
       await startOver.playFor(5);
       expect(await listSegments(clip)).toEqual([30, 31, 32]);
-      expect((await listSegments(startOver)).slice(0, 3)).toEqual([20, 21, 22]);
+      await expectStartOver(startOver);
       for (const player of [clip, startOver]) {
         const urls = (await player.getState()).urls.filter((url) => /\/(live\/|time)/.test(url));
         expect(urls.filter((url) => !new URL(url).pathname.startsWith("/video/"))).toEqual([]);
@@ -88,7 +99,7 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
       await player.waitUntil(
         ({ playedSeconds, hasEnded }) => playedSeconds > 10 && (hasEnded || !canEnd),
       );
-      expect((await player.getState()).unplayedSeconds).toBeLessThan(0.5);
+      await expectPlaybackFromStart(player);
     });
   });
 }

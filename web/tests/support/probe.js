@@ -72,7 +72,8 @@ export class PlaybackProbe {
       cues: Array.from(this.#video.textTracks)
         .flatMap((track) => Array.from(track.activeCues ?? []))
         .map((cue) => String(Reflect.get(cue, "text"))),
-      unplayedSeconds: this.#measureUnplayedSeconds(),
+      bufferedFromSeconds: this.#bufferStart,
+      playedFromSeconds: this.#findPlayedStart(),
       playbackRate: this.#video.playbackRate,
       durationSeconds: this.#video.duration,
       videoHeight: this.#video.videoHeight,
@@ -188,11 +189,10 @@ export class PlaybackProbe {
     this.seekBy = (seconds) => player.seekToPresentationTime(this.#video.currentTime + seconds);
   }
 
-  /** Returns the time from the start of the buffer to the playback since the latest skip. */
-  #measureUnplayedSeconds() {
+  /** Returns the position at which the playback since the latest skip began. */
+  #findPlayedStart() {
     const { played } = this.#video;
-    if (played.length === 0 || !Number.isFinite(this.#bufferStart)) return Number.NaN;
-    return played.start(played.length - 1) - this.#bufferStart;
+    return played.length === 0 ? Number.NaN : played.start(played.length - 1);
   }
 
   #samplePosition() {
