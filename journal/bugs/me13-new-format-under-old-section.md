@@ -9,7 +9,7 @@
 **Fix.** The sequence parameter sets, or MPEG-2's size, aspect ratio and frame rate, are part of a track's identity, and a change
 starts a run. For H.264 in RTMP, parameter sets inside a frame replace the sequence header, as a relay sends them. Picture
 parameter sets do not count, because some encoders change them in every GOP.
-HEVC's count at key frames: ffmpeg 9.0.2 removes them from the samples, and x265 with `opt-qp-pps` then decoded with errors.
+For HEVC, see [RW4](rw4-hevc-picture-parameter-sets.md).
 
 **Test.** `ts::tests::size_and_aspect_ratio_are_part_of_the_track`,
 `run_splitter::tests::changed_format_starts_a_run_at_a_key_frame`

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The fixed fields before the child boxes of a sample entry.
-const VISUAL_ENTRY_BYTES: usize = 78;
+pub(crate) const VISUAL_ENTRY_BYTES: usize = 78;
 const AUDIO_ENTRY_BYTES: usize = 28;
 /// About 2,000 years.
 const MAX_TIME_US: u64 = 1 << 56;

@@ -86,7 +86,8 @@ pub(crate) fn plan_outputs(
 fn plan_video_copy(video: &InputTrack) -> Result<Output> {
     let tag = match &*video.codec_name {
         "h264" => "avc1",
-        "hevc" => "hvc1",
+        // With `hvc1`, newer versions of ffmpeg remove the parameter sets from the samples.
+        "hevc" => "hev1",
         "av1" => "av01",
         "vp9" => "vp09",
         codec => bail!("browsers cannot play its {codec} video; send H.264, or add --ladder"),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use livetier_cmaf::{Item, Splitter};
+use livetier_cmaf::{Item, Splitter, convert_hev1_to_hvc1};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::watch,
@@ -71,7 +71,13 @@ impl TrackUpload<'_> {
                 bail!("the media after the first {MAX_QUEUED_BYTES} unconfirmed bytes is lost");
             }
             splitter.push_bytes(&buffer[..length]);
-            while let Some(item) = splitter.poll_item()? {
+            while let Some(mut item) = splitter.poll_item()? {
+                // Apple's players need `hvc1`.
+                if let Item::Init(section) = &mut item
+                    && let Ok(converted) = convert_hev1_to_hvc1(section)
+                {
+                    *section = converted;
+                }
                 has_fragment |= matches!(item, Item::Fragment(_));
                 self.has_output.store(true, Ordering::Relaxed);
                 (self.backlog)

@@ -36,8 +36,6 @@ pub(crate) enum UnitType {
 pub(crate) struct ParameterSets {
     sequence: Bytes,
     picture: Bytes,
-    /// The picture parameter sets at the latest key frame.
-    key_picture: Bytes,
 }
 
 impl VideoCodec {
@@ -109,9 +107,7 @@ impl ParameterSets {
         match codec {
             // The size, the aspect ratio and the frame rate. The bit rate after them can vary.
             VideoCodec::Mpeg2 => self.sequence.slice(..self.sequence.len().min(8)),
-            VideoCodec::H264 => self.sequence.clone(),
-            // Newer versions of ffmpeg remove all parameter sets from the samples of `hvc1`.
-            VideoCodec::Hevc => [&self.sequence[..], &self.key_picture].concat().into(),
+            VideoCodec::H264 | VideoCodec::Hevc => self.sequence.clone(),
         }
     }
 
@@ -130,11 +126,7 @@ impl ParameterSets {
         if !picture.is_empty() {
             self.picture = join_units(&picture);
         }
-        let frame_type = codec.classify_frame(&units, false);
-        if frame_type == FrameType::Key {
-            self.key_picture = self.picture.clone();
-        }
-        match frame_type {
+        match codec.classify_frame(&units, false) {
             _ if self.sequence.is_empty() => (FrameType::Dependent, payload),
             FrameType::Key if sequence.is_empty() => {
                 let first = units.first();

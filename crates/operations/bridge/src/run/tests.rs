@@ -124,3 +124,31 @@ async fn ladder_converts_hdr_to_bt709() {
         assert_eq!(tracks[0].0.transfer_characteristics, Some(1));
     }
 }
+
+#[tokio::test]
+async fn hevc_keeps_its_run_and_its_changing_picture_parameter_sets() {
+    let source =
+        "-f lavfi -i testsrc2=s=64x64:r=10:d=6,noise=alls=80:allf=t:enable=lt(mod(t\\,2)\\,1)";
+    let parameters =
+        "log-level=none:pools=none:keyint=10:min-keyint=10:repeat-headers=1:opt-qp-pps=1";
+    let arguments = format!("{source} -c:v libx265 -x265-params {parameters}");
+    let (init, fragments) = convert_source(&arguments, false).await.remove(0);
+    let frame_count: u64 = fragments.iter().map(|fragment| fragment.sample_count).sum();
+    assert_eq!(frame_count, 60);
+    // The header of a picture parameter set, after the lowest bytes of its length.
+    let has_picture_set = |fragment: &&Fragment| {
+        (fragment.bytes.array_windows()).any(|bytes| matches!(bytes, [0, 0, 0, _, 0x44, 1]))
+    };
+    assert_eq!(fragments.iter().filter(has_picture_set).count(), 6);
+    let section = livetier_cmaf::convert_hev1_to_hvc1(&init.bytes).unwrap();
+    assert!(
+        InitSection::parse(&section)
+            .unwrap()
+            .codecs
+            .starts_with("hvc1.")
+    );
+    // Each array of parameter sets is complete, and has one entry.
+    for header in [0xa0, 0xa1, 0xa2] {
+        assert!(memchr::memmem::find(&section, &[header, 0, 1]).is_some());
+    }
+}

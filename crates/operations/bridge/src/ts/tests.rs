@@ -126,14 +126,12 @@ fn other_programs_and_data_are_left_out() {
 
 #[test]
 fn size_and_aspect_ratio_are_part_of_the_track() {
-    let [first, second] = [b"P", b"Q"].map(|picture_set| {
-        [
-            &b"\0\0\x01\x42S\0\0\x01\x44"[..],
-            picture_set,
-            b"\0\0\x01\x26I",
-        ]
-        .concat()
-    });
+    let [first, other_picture_set, other_size] =
+        [b"SP", b"SQ", b"TQ"].map(|&[sequence, picture]| {
+            [
+                0, 0, 1, 0x42, sequence, 0, 0, 1, 0x44, picture, 0, 0, 1, 0x26, b'I',
+            ]
+        });
     let changed_frame = Vec::from_iter(
         KEY_FRAME
             .iter()
@@ -143,7 +141,7 @@ fn size_and_aspect_ratio_are_part_of_the_track() {
         .map(|fields| [&b"\0\0\x01\xb3WHS"[..], fields, b"\0\0\x01\0\0\x08"].concat());
     for (stream_type, payloads) in [
         (H264, [KEY_FRAME, KEY_FRAME, &changed_frame]),
-        (HEVC, [&first, &first, &second]),
+        (HEVC, [&first, &other_picture_set, &other_size]),
         (MPEG2, [&wide, &faster, &narrow]),
     ] {
         let frames = Vec::from_iter(
