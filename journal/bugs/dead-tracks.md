@@ -26,6 +26,7 @@ Shaka's other 6 s were its held request for the last hint. That request now gets
   just then would lack that language for good.
 - `dvr.m3u8` and ended streams keep a dead track, which may have two hours of media.
 - The substitute must have begun that segment when the gap is logged. The choice reads only state that a cold node has too.
+  The log [delays the gap](de4-substitute-trails.md) until then.
 
 ## Cost
 

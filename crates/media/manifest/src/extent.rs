@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use livetier_timeline::{Position, TrackId};
+use livetier_timeline::{Position, TrackId, TrackKind};
 
 use crate::{
-    Clip, StreamListing,
+    Clip, StreamListing, TrackListing,
     listing::{BLOCK_LENGTH, GROUP_LENGTH},
 };
 
@@ -172,7 +172,10 @@ impl StreamListing {
 
     pub(crate) fn compute_boundaries(&self, track: TrackId) -> Boundaries {
         let (definition, listing) = (&self.definition, &self.tracks[usize::from(track)]);
-        let window = listing.find_window(definition.window_us());
+        let mut window = listing.find_window(definition.window_us());
+        if definition.tracks[usize::from(track)].kind == TrackKind::Audio {
+            window.start = self.skip_expired_substitutes(listing, window.clone());
+        }
         let kept_us = SKIP_BOUNDARY * definition.target_duration_us() + listing.open_duration_us();
         Boundaries {
             live_msn: listing.find_window(definition.live_window_us()).start,
@@ -181,6 +184,23 @@ impl StreamListing {
             first_msn_with_parts: self.find_first_msn_with_parts(track),
             window,
         }
+    }
+
+    /// Returns the segment of `window` after the last one whose substitute has left its own track's
+    /// window. That moves ahead of the window of a track that trails.
+    fn skip_expired_substitutes(&self, listing: &TrackListing, window: Range<u64>) -> u64 {
+        let find_start_msn = |track: &TrackListing| {
+            (!track.is_missing_history)
+                .then(|| track.find_window(self.definition.window_us()).start)
+        };
+        let start_msns = Vec::from_iter(self.tracks.iter().map(|track| find_start_msn(track)));
+        let end_msn = start_msns.iter().flatten().copied().fold(0, u64::max);
+        let has_expired = |&msn: &u64| {
+            let substitute = listing.get_entry(msn).and_then(|entry| entry.substitute);
+            substitute.is_some_and(|other| Some(msn) < start_msns[usize::from(other.track)])
+        };
+        let last_msn = (window.start..end_msn.min(window.end)).rfind(has_expired);
+        last_msn.map_or(window.start, |msn| msn + 1)
     }
 
     /// A part window that begins with a gap is extended to the media before it, up to the skip boundary.

@@ -40,9 +40,31 @@ impl TrackDefinition {
             !self.roles.is_empty(),
         )
     }
+
+    /// Whether the segments of this track can play in the gaps of `dead`.
+    fn can_substitute(&self, dead: &Self) -> bool {
+        self.kind == TrackKind::Audio && self.kind == dead.kind && self.codecs == dead.codecs
+    }
 }
 
 impl Stream {
+    /// Returns the first segment of the track `id` whose gap must wait, because a possible substitute
+    /// is still writing that segment, or `is_running` and will.
+    pub fn find_substitute_limit(&self, id: TrackId, is_running: impl Fn(TrackId) -> bool) -> u64 {
+        let (index, definitions) = (usize::from(id), &self.definition.tracks);
+        let first_msn = self.tracks[index].next_segment_msn().unwrap_or(0);
+        let limits = (self.iter_tracks().zip(definitions))
+            .filter(|&((other, _), definition)| {
+                other != id && definition.can_substitute(&definitions[index])
+            })
+            .filter_map(|((other, track), _)| {
+                let newest = track.segments().back().filter(|newest| !newest.is_gap())?;
+                let is_writing = !newest.closed && newest.header.msn >= first_msn;
+                (is_writing || is_running(other)).then_some(track.next_position()?.msn)
+            });
+        limits.min().unwrap_or(u64::MAX)
+    }
+
     /// Selects the substitute for the newest segment of the track `id`, which is the gap `msn`.
     pub(crate) fn select_substitute(&mut self, id: TrackId, msn: u64) {
         let (index, definitions) = (usize::from(id), &self.definition.tracks);
@@ -51,7 +73,7 @@ impl Stream {
             return;
         }
         let substitute = (self.iter_tracks().zip(definitions))
-            .filter(|(_, other)| other.kind == dead.kind && other.codecs == dead.codecs)
+            .filter(|(_, other)| other.can_substitute(dead))
             .filter_map(|((id, track), other)| Some((id, find_init(track, msn)?, other)))
             .min_by_key(|(_, _, other)| (other.language != dead.language, other.get_default_rank()))
             .map(|(track, init, _)| Substitute { track, init });

@@ -83,6 +83,9 @@ pub(crate) struct TrackState {
     /// The writer has declared gaps up to this segment. Those of a video track can still be pending.
     #[serde(default)]
     pub declared_msn: u64,
+    /// The highest gap into which a late upload has ended the track's silence.
+    #[serde(default)]
+    pub resumed_msn: Option<u64>,
 }
 
 impl Recorder<'_> {

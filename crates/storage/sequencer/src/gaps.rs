@@ -4,7 +4,9 @@ use livetier_timeline::{
     Segment, SegmentHeader, Track, TrackChange, TrackId, TrackKind, validate_name,
 };
 
-use crate::{Conflict, Outcome, Rejection, WriterLease, editor::StreamEditor, get_next_position};
+use crate::{
+    Conflict, Outcome, Rejection, RuleVersion, WriterLease, editor::StreamEditor, get_next_position,
+};
 
 /// A track is padded when the others have committed for this long, and for three target
 /// durations, without it.
@@ -130,6 +132,15 @@ impl StreamEditor<'_> {
         }
     }
 
+    /// Returns the first segment for which `track` cannot get a gap yet, because its substitute is
+    /// chosen only once.
+    fn find_substitute_limit(&self, track: TrackId) -> u64 {
+        if self.rule_version < RuleVersion::V4 {
+            return u64::MAX;
+        }
+        (self.stream()).find_substitute_limit(track, |other| !self.is_silent(other))
+    }
+
     /// Returns the first segment of `track` that has neither begun nor been declared a gap.
     fn get_declared_msn(&self, track: TrackId) -> u64 {
         self.get_next_segment_msn(track)
@@ -164,7 +175,8 @@ impl StreamEditor<'_> {
                 .unwrap_or_else(|| self.get_live_msn());
             let limit_msn = self
                 .get_next_segment_msn(track)
-                .saturating_add(max_gap_count);
+                .saturating_add(max_gap_count)
+                .min(self.find_substitute_limit(track));
             self.pad_track(track, next_msn.min(limit_msn));
         }
     }
@@ -199,11 +211,19 @@ impl StreamEditor<'_> {
         )))
     }
 
-    /// The track is padded again only after another full period of silence.
+    /// The track is padded again only after another full period of silence. A writer that repeats
+    /// its upload does not catch up, so it gets that period once.
     pub fn resume_track(&mut self, track: &str, msn: u64) -> Result<Outcome, Rejection> {
         let track = self.find_track(track)?;
         if !is_in_final_gap(self.get_track(track), msn) {
             return Ok(Outcome::Unchanged);
+        }
+        if self.rule_version >= RuleVersion::V4 {
+            let resumed_msn = &mut self.get_state_mut(track).resumed_msn;
+            if Some(msn) <= *resumed_msn {
+                return Ok(Outcome::Unchanged);
+            }
+            *resumed_msn = Some(msn);
         }
         self.get_state_mut(track).silence_ms = 0;
         Ok(Outcome::Applied)

@@ -115,3 +115,17 @@ fn listed_gap_stays_a_gap_when_another_track_gets_that_segment_later() {
     let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
     assert_eq!(text.matches("#EXT-X-GAP").count(), 3, "{text}");
 }
+
+#[test]
+fn stalled_track_names_no_substitute_that_has_left_the_window() {
+    let mut fixture = Fixture::new(&TRACKS, 40);
+    fixture.publish_segments(&TRACKS, 2);
+    publish_without(&mut fixture, &["a0"], 6);
+    // Without the clock, `a0` gets no further gaps.
+    for track in &TRACKS[1..] {
+        fixture.publish_parts(track, 36);
+    }
+    let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+    let uris = Vec::from_iter(text.lines().filter(|line| !line.starts_with('#')));
+    assert_eq!(uris, ["../a1/s106.m4s", "../a1/s107.m4s"]);
+}

@@ -325,6 +325,56 @@ fn resumed_track_is_padded_again_only_after_further_silence() {
 }
 
 #[test]
+fn repeated_late_upload_postpones_the_padding_once() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..1);
+    fixture.publish_segments(&[0], 1..6);
+    for msn in 6..12 {
+        let command = Command::ResumeTrack {
+            stream: STREAM.into(),
+            track: "v1".into(),
+            msn: 1,
+        };
+        fixture.apply_command(command).unwrap();
+        fixture.publish_segments(&[0], msn..msn + 1);
+    }
+    assert_eq!(fixture.count_gaps(1), 11);
+}
+
+#[test]
+fn gap_of_dead_audio_waits_for_its_trailing_substitute() {
+    let mut fixture = Fixture::with_tracks(&["video", "audio", "audio"], 60);
+    fixture.publish_segments(&[0, 1, 2], 0..1);
+    for msn in 1..10 {
+        fixture.publish_segments(&[0], msn..msn + 1);
+        fixture.put_part(2, msn, 0).unwrap();
+        fixture.put_part(2, msn, 1).unwrap();
+    }
+    fixture.advance_clock(1);
+    let segments = fixture.stream().tracks[1].segments().iter();
+    let substituted = segments.filter(|segment| segment.substitute.is_some());
+    let msns = Vec::from_iter(substituted.map(|segment| segment.header.msn));
+    assert_eq!(msns, Vec::from_iter(3..10));
+}
+
+#[test]
+fn substitute_that_stalls_is_named_only_when_closed_and_with_its_duration() {
+    let mut fixture = Fixture::with_tracks(&["video", "audio", "audio"], 60);
+    fixture.publish_segments(&[0, 1, 2], 0..1);
+    fixture.publish_segments(&[0, 2], 1..6);
+    fixture.put_part(2, 6, 0).unwrap();
+    for msn in 6..12 {
+        fixture.publish_segments(&[0], msn..msn + 1);
+        let [gap, media] = [1, 2].map(|track| fixture.stream().tracks[track].get_segment(6));
+        if let Some((gap, media)) = gap.zip(media) {
+            assert!(gap.substitute.is_some() && media.closed);
+            assert_eq!(gap.duration_us, media.duration_us);
+        }
+    }
+    assert_eq!([1, 2].map(|track| fixture.count_gaps(track)), [11, 5]);
+}
+
+#[test]
 fn backlog_after_a_stall_of_all_tracks_is_not_padded() {
     let mut fixture = Fixture::new();
     fixture.publish_segments(&[0, 1], 0..1);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use livetier_sequencer::sources::SourceCommand;
 
 use crate::{
-    encoder::{SECOND, create_encoder},
+    encoder::{SECOND, create_encoder, create_track},
     fixture::{Fixture, ORIGIN_US, run_encoders},
 };
 
@@ -83,6 +83,22 @@ fn silent_track_gets_gaps_and_rejoins() {
         assert!(!fixture.describe_track(name).contains('|'));
         assert_eq!(fixture.count_unpublished(), 0);
     }
+}
+
+#[test]
+fn gap_of_dead_audio_waits_for_its_trailing_substitute() {
+    let mut encoder = create_encoder("A", "g1", 0..30_000);
+    encoder.tracks.push(create_track("a1"));
+    let encoder = encoder
+        .edit_tracks("a0", |track| track.holes = convert_range(4000..30_000))
+        .edit_tracks("a1", |track| {
+            (track.has_marks, track.fragment_us, track.delay_us) = (true, 2 * SECOND, SECOND)
+        });
+    let mut fixture = Fixture::new(&[encoder]);
+    fixture.run_until(29 * SECOND);
+    let gaps = (fixture.get_track("a0").segments().iter()).filter(|segment| segment.is_gap());
+    let flags = Vec::from_iter(gaps.skip(2).map(|gap| gap.substitute.is_some()));
+    assert!(flags.len() >= 8 && !flags.contains(&false), "{flags:?}");
 }
 
 #[test]

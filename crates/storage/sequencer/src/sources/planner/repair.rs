@@ -369,11 +369,15 @@ impl Planner<'_> {
             return;
         }
         let name = self.get_track_name(track);
+        let limit_msn = limit_msn.min(self.stream.find_substitute_limit(track, |other| {
+            (grid.publication.cursors.get(&other)).is_some_and(|cursor| cursor.is_attached)
+        }));
         let action = match is_attached {
             true => Action::Detach {
                 track: name,
                 has_discontinuity: false,
             },
+            false if limit_msn <= next_msn => return,
             false => Action::InsertGaps {
                 track: name,
                 next_msn: limit_msn,
