@@ -192,7 +192,7 @@ impl StreamLimits {
     /// A segment's first part has a key frame and about twice the mean size, so on a busy thread its
     /// responses overrun the next publication. The later parts wait for that backlog, each for a shorter
     /// time, so that none is left at the next key frame.
-    pub fn describe_round(&self, position: Position) -> Round {
+    pub fn describe_round(&self, position: Position, spacing: Duration) -> Round {
         let part_count = self
             .target_duration
             .div_duration_f64(self.part_target)
@@ -203,10 +203,7 @@ impl StreamLimits {
         };
         Round {
             interval: self.part_target,
-            max_delay: match position.part {
-                0 => Duration::ZERO,
-                part => compute_delay(part.into()),
-            },
+            spacing,
             max_duration: self.part_target + compute_delay(f64::from(position.part) + 1.0),
         }
     }
@@ -395,10 +392,9 @@ mod tests {
             advance_part_limit: 0,
             max_delta_base_age: Duration::ZERO,
         };
-        let rounds = [0, 1, 2, 3, 9].map(|part| limits.describe_round(Position { msn: 7, part }));
+        let rounds = [0, 1, 2, 3, 9]
+            .map(|part| limits.describe_round(Position { msn: 7, part }, limits.part_target));
         let to_ms = |duration: Duration| (duration.as_secs_f64() * 1e3).round();
-        let delays_ms = rounds.map(|round| to_ms(round.max_delay));
-        assert_eq!(delays_ms, [0.0, 300.0, 200.0, 100.0, 0.0]);
         let durations_ms = rounds.map(|round| to_ms(round.max_duration));
         assert_eq!(durations_ms, [700.0, 600.0, 500.0, 400.0, 400.0]);
     }

@@ -125,7 +125,8 @@ pub trait Responder {
     /// until then advance by a few kilobytes at a time.
     fn admit_connection(&mut self, id: RequestId, applicant: Applicant) -> Option<Seniority>;
 
-    /// Whether the connection of `id` has ever been shed. Its client may give up at a further refusal.
+    /// Whether the connection of `id` has ever been shed, and should still be answered, because its client may
+    /// give up at a further refusal. That is false while answering costs the thread nearly as much as serving.
     fn was_shed(&self, id: RequestId) -> bool;
 
     /// Assigns the responses that follow in this call of the handler to `round`. Call it when an event
@@ -156,7 +157,7 @@ pub trait Responder {
 
     /// Makes all but the first 64 KiB of the body of `id` wait for idle time. Without any, half of it is
     /// sent every 600 ms. Call it before answering a client that has a long reserve. It has no effect
-    /// for [`STARTUP_DURATION`] after the first admission of a connection.
+    /// while the client loads its first reserve.
     fn defer_body(&mut self, id: RequestId);
 
     /// Sets whether clients that are refused can be served elsewhere. A connection is then shed as soon
@@ -206,9 +207,8 @@ pub struct Seniority(pub Instant);
 pub struct Round {
     /// The time until the next round. A connection that waits for two intervals is late.
     pub interval: Duration,
-    /// How long it waits for the end of earlier rounds on a full thread. That is long after an unusually
-    /// large round, and zero for such a round.
-    pub max_delay: Duration,
+    /// The time since the previous round for the same clients. It is short if that round was late.
+    pub spacing: Duration,
     /// The time from its start until its end on a full thread.
     pub max_duration: Duration,
 }
@@ -246,7 +246,7 @@ pub struct Load {
     pub queue_delay: Duration,
     /// Open connections, including those in a handshake.
     pub connection_count: usize,
-    /// The admitted connections that were active within the last seconds.
+    /// The admitted connections that were active within the last seconds. A proxy's counts for each of its clients.
     pub admitted_count: usize,
     /// The `admitted_count` at which new clients are refused. It is unknown on a nearly idle thread.
     pub admission_limit: Option<usize>,

@@ -23,6 +23,8 @@ use crate::{ConnectionInfo, Handler, Limits, Rejection, RequestId, Responder, St
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// A client that has left looks like one that has closed only its sending side.
 const MAX_HALF_CLOSED_CONNECTIONS: usize = 64;
+/// Enough for the most requests that a connection can have open. Any that stay unread would wait for a second deadline.
+const MAX_READS_PER_TURN: usize = 4;
 const MAX_EVENTS_PER_TURN: usize = 1024;
 const MAX_COMMANDS_PER_TURN: usize = 1024;
 
@@ -336,15 +338,34 @@ impl<H: Handler> Worker<H> {
         self.serve_connection(turn, report)
     }
 
-    /// Reads once, calls the handler for the new requests, and writes what `turn` allows.
+    /// Reads up to [`MAX_READS_PER_TURN`] times, and calls the handler for the new requests.
+    fn receive_requests(
+        &mut self,
+        index: usize,
+        report: &mut TurnReport,
+    ) -> Result<(), CloseReason> {
+        for _ in 0..MAX_READS_PER_TURN {
+            let slot = &mut self.table.slots[index];
+            let (connection_id, result) = (slot.id, slot.connection.receive(&mut self.buffers));
+            let (mut open_count, has_unread_input) = (0, slot.connection.has_unread_input());
+            slot.connection.session.visit_exchanges(|_| open_count += 1);
+            self.table.scheduler.record_open_requests(index, open_count);
+            let request_count = self.buffers.context.requests.len();
+            report.request_count += request_count;
+            self.dispatch_requests(index);
+            self.notify_handler(connection_id);
+            if result.is_err() || !has_unread_input || request_count == 0 {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the new requests, and writes what `turn` allows.
     fn serve_connection(&mut self, turn: Turn, report: &mut TurnReport) -> Result<(), CloseReason> {
-        let slot = &mut self.table.slots[turn.index];
-        let connection_id = slot.id;
-        let was_half_closed = slot.connection.is_half_closed();
-        let receive_result = slot.connection.receive(&mut self.buffers);
-        report.request_count = self.buffers.context.requests.len();
-        self.dispatch_requests(turn.index);
-        self.notify_handler(connection_id);
+        let slot = &self.table.slots[turn.index];
+        let (connection_id, was_half_closed) = (slot.id, slot.connection.is_half_closed());
+        let receive_result = self.receive_requests(turn.index, report);
 
         let kind = self.table.scheduler.get_write_kind(turn);
         let connection = &mut self.table.slots[turn.index].connection;

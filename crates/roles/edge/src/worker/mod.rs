@@ -259,8 +259,8 @@ impl Worker {
                 .edge
                 .is_protected(&update.listing.name);
             let stream = self.view.get_or_insert(update, is_protected);
-            if stream.apply_update(update, now) {
-                responder.start_round(stream.describe_round());
+            if let Some(round) = stream.apply_update(update, now) {
+                responder.start_round(round);
                 self.tracks.media.extend_segments(stream, responder);
                 for track in (0..stream.tracks.len()).map(|index| TrackId(index as u8)) {
                     self.tracks.release_waiters(stream, track, now, responder);

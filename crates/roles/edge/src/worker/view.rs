@@ -51,6 +51,8 @@ pub struct TrackView {
     pub progress: TrackProgress,
     /// When `progress.last_listed` last changed.
     listed_at: Option<Instant>,
+    /// When `progress.released_part_end` last changed.
+    released_at: Option<Instant>,
     /// The requests that wait for the track to change.
     pub waiters: Vec<TrackRequest>,
     /// The previous `waiters`, whose responses may still be waiting for their turn.
@@ -113,17 +115,21 @@ impl View {
 }
 
 impl StreamView {
-    /// Applies `update`, and returns whether it can release a waiter.
-    pub fn apply_update(&mut self, update: &StreamUpdate, now: Instant) -> bool {
+    /// Applies `update`, and describes its responses if it can release a waiter.
+    pub fn apply_update(&mut self, update: &StreamUpdate, now: Instant) -> Option<Round> {
         let is_new_listing = !Arc::ptr_eq(&self.listing, &update.listing);
-        let mut has_released = is_new_listing;
+        let mut min_spacing = is_new_listing.then_some(Duration::MAX);
         self.listing = update.listing.clone();
         self.limits = StreamLimits::from(&*self.listing.definition);
         self.is_superseded = update.is_superseded;
         let track_count = self.tracks.len().max(self.listing.tracks.len());
         self.tracks.resize_with(track_count, TrackView::default);
         for (track, progress) in self.tracks.iter_mut().zip(&update.progress) {
-            has_released |= progress.released_part_end != track.progress.released_part_end;
+            if progress.released_part_end != track.progress.released_part_end {
+                let spacing =
+                    (track.released_at.replace(now)).map_or(Duration::MAX, |time| now - time);
+                min_spacing = Some(spacing.min(min_spacing.unwrap_or(spacing)));
+            }
             if progress.last_listed != track.progress.last_listed {
                 track.listed_at = Some(now);
             }
@@ -133,7 +139,7 @@ impl StreamView {
         if is_new_listing {
             self.playlists.clear();
         }
-        has_released
+        min_spacing.map(|spacing| self.describe_round(spacing))
     }
 
     /// Makes `relay` prefetch the stream, for which a request arrived at `now`.
@@ -185,9 +191,9 @@ impl StreamView {
     }
 
     /// Describes the responses that the newest part of any track releases.
-    pub fn describe_round(&self) -> Round {
+    fn describe_round(&self, spacing: Duration) -> Round {
         let positions = self.tracks.iter().map(|track| track.progress.last_listed);
-        (self.limits).describe_round(positions.max().flatten().unwrap_or_default())
+        (self.limits).describe_round(positions.max().flatten().unwrap_or_default(), spacing)
     }
 
     /// Whether `file` is complete, so that a playlist may have named it.

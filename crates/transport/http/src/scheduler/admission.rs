@@ -2,29 +2,33 @@
 
 use std::time::{Duration, Instant};
 
-use super::meter::MIN_LIMIT;
-use super::protection::{Member, find_rank};
+use super::meter::{MIN_LIMIT, SAMPLE_INTERVAL};
+use super::protection::{Member, find_rank, sum_weights};
 use super::queues::Class;
 use super::{Client, Scheduler, Status};
 use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
 
-/// New clients are admitted until established connections and refusals would take this share of the
-/// thread. The rest is for startups, and for a processor that slows down.
-const NEW_CLIENT_UTILIZATION: f64 = 0.93;
+/// New clients are admitted until established connections, refusals and the startups of replacements would take
+/// this share of the thread in its slowest recent moment, or the second share at its present speed.
+const SLOWEST_UTILIZATION: f64 = 0.96;
+const MAX_NEW_CLIENT_UTILIZATION: f64 = 0.93;
 /// While the processor is slower than it was, new clients may still replace those who leave, if they fit at
 /// all. The limit is then the audience times this factor, but no more than the limit at which it was admitted.
 const RECENT_AUDIENCE_FACTOR: f64 = 1.02;
 /// A link's queue hides its rate until it is nearly full, so the meter's windows overstate it. On a thread that
 /// waits for the link for this share of its time, the limit follows the lowest recent speed instead.
 const MIN_LINK_UTILIZATION: f64 = 0.5;
-/// The utilization while others are being refused, so that the thread stays at its limit.
-const WAITING_CLIENT_UTILIZATION: f64 = 0.92;
-/// The same for clients that resume, which therefore precede new ones.
+/// While others are being refused, the utilization is lower by this, so that the thread stays at its limit.
+const WAITING_CLIENT_MARGIN: f64 = 0.01;
+/// The utilization for clients that resume, which therefore precede new ones.
 const RESUMING_CLIENT_UTILIZATION: f64 = 1.0;
 /// They also displace the refusals of clients that have not started, which take up to this share.
 const MAX_WAITING_SHARE: f64 = 0.05;
-/// The utilization for clients that resume after a refusal. Such clients take any vacancy at once, also one of a fast moment.
-const RETURNING_CLIENT_UTILIZATION: f64 = 0.95;
+/// Clients that resume after a refusal take any vacancy at once, also one of a fast moment. So their utilization
+/// exceeds that for new clients only by this.
+const RETURNING_CLIENT_SURPLUS: f64 = 0.02;
+/// A crowd that resumes has started, and has been measured in a large round, after this time.
+const CROWD_DURATION: Duration = Duration::from_secs(4);
 /// At most this share of the limit may be starting. Their first second then takes the whole thread.
 const MAX_STARTING_SHARE: f64 = 0.3;
 /// Clients that were refused need no handshake, so thousands could start at once, and be shed. They may
@@ -56,10 +60,20 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(6);
 const USAGE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_USAGE_FACTOR: u64 = 16;
 const MIN_USAGE_ALLOWANCE: u64 = 8 << 20;
+/// A shared connection may also use this multiple of the mean for each of its clients.
+const MAX_SHARED_USAGE_FACTOR: u64 = 2;
+/// A client keeps a reload and a media request open for each of two tracks.
+const CLIENT_REQUEST_COUNT: usize = 4;
+/// A connection with more open requests is shared by several clients.
+const MAX_CLIENT_REQUEST_COUNT: usize = 16;
+/// A new client loads its reserve of three segments within this time, even on a link of little more than its bitrate.
+const FIRST_LOAD_DURATION: Duration = Duration::from_secs(5);
 
 pub struct Admission {
     /// The active admitted connections at the last sample, and the changes since.
-    pub admitted_count: usize,
+    pub connection_count: usize,
+    /// The sum of their weights. All further counts and limits are weighted too.
+    admitted_count: usize,
     /// Those of them that are new and starting.
     starting_count: usize,
     /// The active connections that were shed or refused, at the last sample.
@@ -72,13 +86,18 @@ pub struct Admission {
     /// Until then, the strict limit leaves no room, because an established connection was late.
     late_until: Instant,
     surge_until: Instant,
-    pub usage_allowance: u64,
+    /// When the latest crowd of resuming clients began to arrive.
+    crowd_time: Option<Instant>,
+    usage_allowance: u64,
+    /// The mean usage of the last period for each unit of weight.
+    client_usage: u64,
     usage_period_start: Instant,
 }
 
 impl Admission {
     pub fn new(now: Instant) -> Self {
         Self {
+            connection_count: 0,
             admitted_count: 0,
             starting_count: 0,
             waiting_count: 0,
@@ -88,22 +107,31 @@ impl Admission {
             strict_until: now,
             late_until: now,
             surge_until: now,
+            crowd_time: None,
             usage_allowance: MIN_USAGE_ALLOWANCE,
+            client_usage: 0,
             usage_period_start: now,
         }
+    }
+
+    /// Whether `client` keeps its seniority at its usage of the current period.
+    pub fn allows_usage(&self, client: &Client) -> bool {
+        let shared_allowance = MAX_SHARED_USAGE_FACTOR * self.client_usage * client.weight as u64;
+        client.usage <= self.usage_allowance.max(shared_allowance)
     }
 }
 
 impl Client {
     /// Returns the connections that it adds to those which are new and starting.
     fn count_startups(&self, now: Instant) -> usize {
-        self.connection_count * usize::from(self.is_new && self.is_starting(now))
+        self.connection_count * self.weight * usize::from(self.is_new && self.is_starting(now))
     }
 
     pub(super) fn to_member(&self, now: Instant) -> Option<Member> {
         match self.status {
             Status::Admitted(Seniority(rank)) => Some(Member {
                 rank,
+                weight: self.weight,
                 is_established: self.is_established(now),
             }),
             _ => None,
@@ -127,7 +155,22 @@ impl Scheduler {
 
     /// See [`crate::Responder::was_shed`].
     pub fn was_shed(&self, index: usize) -> bool {
-        self.clients[index].was_shed
+        self.clients[index].was_shed && !self.protection.is_bound_by_requests()
+    }
+
+    /// Derives the clients that the connection at `index` carries from its `open_count` unanswered requests.
+    /// Call it before these can be admitted.
+    pub fn record_open_requests(&mut self, index: usize, open_count: usize) {
+        if open_count <= MAX_CLIENT_REQUEST_COUNT {
+            return;
+        }
+        let client = &mut self.clients[index];
+        client.period_weight = (client.period_weight).max(open_count / CLIENT_REQUEST_COUNT);
+        let added_count = client.period_weight.saturating_sub(client.weight);
+        client.weight += added_count;
+        if client.is_admitted() {
+            self.admission.admitted_count += added_count;
+        }
     }
 
     /// Whether the connection at `index` was shed, and no turn has reported a refusal since.
@@ -150,7 +193,7 @@ impl Scheduler {
             Status::Undecided | Status::AwaitingHello
         );
         if !is_retry && !matches!(applicant, Applicant::Sibling(_)) {
-            self.meter.record_applicant(applicant == Applicant::New);
+            (self.meter).record_applicant(applicant == Applicant::New, self.clients[index].weight);
         }
         let seniority = self
             .has_room(applicant, is_retry, now)
@@ -163,8 +206,19 @@ impl Scheduler {
         let client = &mut self.clients[index];
         if let Some(seniority) = seniority {
             if !client.is_interrupted() {
-                client.first_load_end_time = now + STARTUP_DURATION;
+                client.first_load_end_time = match applicant {
+                    Applicant::Resuming => now + STARTUP_DURATION,
+                    _ => (now + STARTUP_DURATION).max(seniority.0 + FIRST_LOAD_DURATION),
+                };
             }
+            if now < self.admission.strict_until {
+                // Refusals spread the requests of a proxy's clients, which hides their number.
+                let mean_weight =
+                    self.admission.admitted_count / self.admission.connection_count.max(1);
+                client.weight = client.weight.max(mean_weight);
+                client.period_weight = client.weight;
+            }
+            self.admission.connection_count += 1;
             (client.status, client.was_late) = (Status::Admitted(seniority), false);
             client.established_time = now + STARTUP_DURATION;
             if !matches!(applicant, Applicant::Sibling(_)) {
@@ -172,7 +226,8 @@ impl Scheduler {
                 client.is_new = applicant == Applicant::New;
                 self.admission.starting_count += client.count_startups(now);
             }
-            self.admission.admitted_count += 1;
+            self.admission.admitted_count += client.weight;
+            self.meter.record_admission(client.weight);
         } else {
             client.status = match applicant {
                 _ if client.is_interrupted() => client.status,
@@ -193,7 +248,7 @@ impl Scheduler {
             admitted_count: self.admission.admitted_count,
             admission_limit: self.compute_ordinary_limit(),
             is_full: !self.has_room(Applicant::New, false, now)
-                || self.meter.get_committed_share() >= NEW_CLIENT_UTILIZATION,
+                || self.meter.get_committed_share() >= self.get_new_client_utilization(),
         }
     }
 
@@ -207,41 +262,47 @@ impl Scheduler {
         let loop_time = self.advance_clock(now);
         self.meter.record_loop_time(loop_time);
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
-        let (mut members, mut total_usage) = (Vec::with_capacity(self.admission.admitted_count), 0);
+        let (mut members, mut total_usage) = (Vec::with_capacity(self.clients.len()), 0);
         (self.admission.starting_count, self.admission.waiting_count) = (0, 0);
         for (_, client) in &mut self.clients {
             if now < client.turn_time + ACTIVITY_TIMEOUT {
                 members.extend(client.to_member(now));
                 self.admission.starting_count += client.count_startups(now);
-                self.admission.waiting_count +=
-                    usize::from(client.is_interrupted() || client.status == Status::Refused);
+                self.admission.waiting_count += client.weight
+                    * usize::from(client.is_interrupted() || client.status == Status::Refused);
             }
             if is_new_period {
                 total_usage += std::mem::take(&mut client.usage);
+                if client.is_admitted() {
+                    client.weight = std::mem::replace(&mut client.period_weight, 1);
+                }
             }
         }
-        let admitted_count = members.len();
-        let established_count = members
-            .iter()
-            .filter(|member| member.is_established)
-            .count();
-        self.admission.admitted_count = admitted_count;
+        let admitted_count = sum_weights(&members, |_| true);
+        let established_count = sum_weights(&members, |member| member.is_established);
+        (
+            self.admission.connection_count,
+            self.admission.admitted_count,
+        ) = (members.len(), admitted_count);
         if is_new_period {
-            let mean_usage = total_usage / admitted_count.max(1) as u64;
+            let mean_usage = total_usage / members.len().max(1) as u64;
             self.admission.usage_allowance = MIN_USAGE_ALLOWANCE.max(MAX_USAGE_FACTOR * mean_usage);
+            self.admission.client_usage = total_usage / admitted_count.max(1) as u64;
             self.admission.usage_period_start = now;
         }
         let times = self.meter.finish_sample(established_count, admitted_count);
-        let limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION);
+        let limit = self.meter.compute_limit(self.get_new_client_utilization());
         self.admission.recent_limit = (self.admission.recent_limit.max(limit.unwrap_or(0)))
             .min((RECENT_AUDIENCE_FACTOR * admitted_count as f64) as usize);
         self.protection.record_delay(self.measure_delay(now));
         let had_shortage = self.protection.has_shortage();
-        (self.protection).finish_sample(times, &mut members, now < self.admission.strict_until);
+        let is_overloaded = now < self.admission.strict_until;
+        (self.protection).finish_sample(times, &mut members, is_overloaded);
+        self.exclude_crowd(is_overloaded, now);
         if had_shortage || self.protection.has_shortage() {
             self.reclassify_clients(now);
         }
-        if self.can_clients_move()
+        if (self.can_clients_move() || self.protection.is_bound_by_requests())
             && let Some(capacity) = self.protection.find_lasting_capacity()
             && let Some(rank) = find_rank(&mut members, capacity)
         {
@@ -268,7 +329,8 @@ impl Scheduler {
             false => Status::Shed,
         };
         let admission = &mut self.admission;
-        admission.admitted_count = admission.admitted_count.saturating_sub(1);
+        admission.connection_count = admission.connection_count.saturating_sub(1);
+        admission.admitted_count = admission.admitted_count.saturating_sub(client.weight);
         (client.was_shed, client.has_been_late) = (true, true);
         admission.shed_total += 1;
         admission.recent_limit = 0;
@@ -324,6 +386,27 @@ impl Scheduler {
         }
     }
 
+    /// Leaves a crowd that resumes unprotected if it may not fit. Its startups and the backlog that it has caused
+    /// would otherwise make the established clients late in the next large round.
+    fn exclude_crowd(&mut self, is_overloaded: bool, now: Instant) {
+        let is_arriving = self.meter.are_arrivals_resuming();
+        let is_recent = |time: Instant| now < time + CROWD_DURATION;
+        let crowd_time = &mut self.admission.crowd_time;
+        *crowd_time = (crowd_time.filter(|&time| is_arriving || is_recent(time)))
+            .or(is_arriving.then(|| now - SAMPLE_INTERVAL));
+        if let Some(time) = crowd_time.filter(|&time| is_recent(time))
+            && (is_overloaded || self.protection.has_shortage())
+        {
+            self.protection.exclude_from(time - STARTUP_DURATION);
+        }
+    }
+
+    /// Returns the share of the thread, at its present speed, up to which new clients are admitted.
+    fn get_new_client_utilization(&self) -> f64 {
+        (SLOWEST_UTILIZATION * self.protection.slowest_share.unwrap_or(1.0))
+            .min(MAX_NEW_CLIENT_UTILIZATION)
+    }
+
     fn count_waiting_arrivals(&self) -> usize {
         (self.queues).count_members(&[Class::Arrival, Class::ExpectedHandshake, Class::Handshake])
     }
@@ -339,10 +422,11 @@ impl Scheduler {
                 return limit.is_none_or(|limit| admission.admitted_count < limit);
             }
             _ if now < admission.strict_until.min(admission.late_until) => return false,
-            (Applicant::Resuming, true) => self.compute_strict_limit(RETURNING_CLIENT_UTILIZATION),
+            (Applicant::Resuming, true) => self
+                .compute_strict_limit(self.get_new_client_utilization() + RETURNING_CLIENT_SURPLUS),
             (Applicant::New, _) if self.is_in_surge(now) => return false,
             (Applicant::New, _) if now < admission.strict_until => {
-                self.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
+                self.compute_strict_limit(self.get_new_client_utilization() - WAITING_CLIENT_MARGIN)
             }
             // A queue that does not fit would fill every peak of the limit, so the strict one starts at once.
             (Applicant::New, _) => (self.compute_ordinary_limit())
@@ -355,11 +439,13 @@ impl Scheduler {
     /// Returns the limit for new clients while nobody is being refused.
     fn compute_ordinary_limit(&self) -> Option<usize> {
         let full_limit = self.meter.compute_limit(RESUMING_CLIENT_UTILIZATION)?;
-        let limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)?;
+        let limit = self
+            .meter
+            .compute_limit(self.get_new_client_utilization())?;
         let limit = limit.max(full_limit.min(self.admission.recent_limit));
         Some(match self.protection.limit {
             Some(protected_limit) if self.meter.get_link_utilization() > MIN_LINK_UTILIZATION => {
-                limit.min(MIN_LIMIT.max((NEW_CLIENT_UTILIZATION * protected_limit) as usize))
+                limit.min(MIN_LIMIT.max((MAX_NEW_CLIENT_UTILIZATION * protected_limit) as usize))
             }
             _ => limit,
         })
@@ -373,7 +459,9 @@ impl Scheduler {
             waiting_count,
             ..
         } = self.admission;
-        let ordinary_limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)?;
+        let ordinary_limit = self
+            .meter
+            .compute_limit(self.get_new_client_utilization())?;
         if admitted_count + waiting_count < ordinary_limit && !self.protection.has_shortage() {
             return Some(ordinary_limit);
         }
@@ -391,7 +479,7 @@ impl Scheduler {
             ..
         } = self.admission;
         self.meter
-            .compute_limit(NEW_CLIENT_UTILIZATION)
+            .compute_limit(self.get_new_client_utilization())
             .is_none_or(|limit| {
                 let max_starting_count = match is_retry {
                     true => {

@@ -17,9 +17,11 @@ const REPORT_SAMPLE_COUNT: usize = 10;
 pub const SHORT_SAMPLE_COUNT: usize = 20;
 pub const LONG_SAMPLE_COUNT: usize = 60;
 /// Below this, too much of the utilization is independent of the audience for a prediction.
-const MIN_UTILIZATION: f64 = 0.1;
+pub const MIN_UTILIZATION: f64 = 0.1;
 /// The first connections of a crowd are still costly when they become established.
 const MIN_ESTABLISHED_SHARE: f64 = 0.4;
+/// If too few are established for an estimate, a thread that is this busy counts the others like them.
+const SATURATED_SHARE: f64 = 0.95;
 const STEADY_ESTABLISHED_SHARE: f64 = 0.8;
 /// The mean cost of fewer connections says little about the next one, so a lower limit applies only to a
 /// thread that they already fill.
@@ -36,7 +38,9 @@ pub enum Activity {
     Established,
     /// Turns of connections that are not admitted, for which admitted ones had to wait.
     Refusal,
-    /// Work that only fills spare time, or that ends by itself, like starting or catching up.
+    /// Handshakes, and admitted connections that are starting or catching up.
+    Startup,
+    /// Work that only fills spare time.
     Background,
 }
 
@@ -44,15 +48,18 @@ pub enum Activity {
 #[derive(Clone, Copy, Default)]
 struct Sample {
     /// By [`Activity`].
-    turn_times: [Duration; 3],
+    turn_times: [Duration; 4],
     /// Busy time outside any turn.
     loop_time: Duration,
     idle_time: Duration,
     /// The time in which work waited for the link.
     link_time: Duration,
     /// By [`Activity`].
-    sent_bytes: [u64; 3],
+    sent_bytes: [u64; 4],
     arrival_count: usize,
+    /// The weights of the connections that were admitted, and of the admitted ones that closed.
+    admission_count: usize,
+    departure_count: usize,
     /// The first applications of new clients, less those of resuming ones.
     new_majority: isize,
     /// The numbers of established and of admitted connections, integrated over the period.
@@ -119,8 +126,16 @@ impl LoadMeter {
         self.current.arrival_count += 1;
     }
 
-    pub fn record_applicant(&mut self, is_new: bool) {
-        self.current.new_majority += if is_new { 1 } else { -1 };
+    pub fn record_applicant(&mut self, is_new: bool, weight: usize) {
+        self.current.new_majority += weight as isize * if is_new { 1 } else { -1 };
+    }
+
+    pub fn record_admission(&mut self, weight: usize) {
+        self.current.admission_count += weight;
+    }
+
+    pub fn record_departure(&mut self, weight: usize) {
+        self.current.departure_count += weight;
     }
 
     /// Returns the connections that were opened in the last second, if most of them were new clients'.
@@ -245,17 +260,28 @@ impl Sample {
 
     fn to_estimate(self) -> Option<Estimate> {
         let times = self.get_times();
-        let [established_share, refusal_share] = std::array::from_fn(|index| {
+        let [established_share, refusal_share, startup_share] = std::array::from_fn(|index| {
             let turn_s = times.turn_scale * self.turn_times[index].as_secs_f64();
             (turn_s + times.link_s_per_byte * self.sent_bytes[index] as f64) / times.elapsed_s
         });
+        // The startups of clients that replace others never end.
+        let replacing_share =
+            (self.departure_count as f64 / self.admission_count.max(1) as f64).min(1.0);
+        let estimate = Estimate {
+            established_share: established_share + replacing_share * startup_share,
+            refusal_share: refusal_share.min(MAX_REFUSAL_SHARE),
+            established_count: self.established_seconds / times.elapsed_s,
+            admitted_count: self.admitted_seconds / times.elapsed_s,
+        };
         let is_representative =
             self.established_seconds >= MIN_ESTABLISHED_SHARE * self.admitted_seconds;
-        (established_share >= MIN_UTILIZATION && is_representative).then(|| Estimate {
-            established_share,
-            refusal_share: refusal_share.min(MAX_REFUSAL_SHARE),
-            established_count: self.established_seconds / self.get_elapsed_s(),
-            admitted_count: self.admitted_seconds / self.get_elapsed_s(),
+        if established_share >= MIN_UTILIZATION && is_representative {
+            return Some(estimate);
+        }
+        (established_share + refusal_share + startup_share >= SATURATED_SHARE).then_some(Estimate {
+            established_share: established_share + startup_share,
+            established_count: estimate.admitted_count,
+            ..estimate
         })
     }
 }
@@ -272,6 +298,8 @@ impl AddAssign for Sample {
             *count += other_count;
         }
         self.arrival_count += other.arrival_count;
+        self.admission_count += other.admission_count;
+        self.departure_count += other.departure_count;
         self.new_majority += other.new_majority;
         self.established_seconds += other.established_seconds;
         self.admitted_seconds += other.admitted_seconds;

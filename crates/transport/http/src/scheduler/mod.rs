@@ -81,6 +81,8 @@ pub struct Scheduler {
     meter: LoadMeter,
     protection: Protection,
     latest_round: Option<StartedRound>,
+    /// The start of the last round that followed its predecessor early, as after a late one.
+    early_round_time: Option<Instant>,
     /// Output belongs to `latest_round` until the next turn.
     is_round_open: bool,
     /// The connection whose turn it is. That turn sends its output.
@@ -130,6 +132,10 @@ struct Client {
     has_had_input: bool,
     /// The connections that its client will use.
     connection_count: usize,
+    /// The clients that it carries. See [`Scheduler::record_open_requests`].
+    weight: usize,
+    /// The highest weight that its requests have shown in the current period.
+    period_weight: usize,
     /// It has lost an admission.
     was_shed: bool,
     /// At some time it was shed, or missed a deadline while it was not protected.
@@ -169,6 +175,8 @@ struct Client {
     defers_input: bool,
     /// Its current large body is bulk.
     is_sending_bulk: bool,
+    /// When its current bulk body stops waiting for idle time. A full socket does not postpone that.
+    bulk_deadline: Option<Instant>,
     /// Its bulk bodies have waited too long for idle time.
     is_bulk_due: bool,
     /// What it has used in the current period: bytes, and [`turns::REQUEST_COST_BYTES`] for each request.
@@ -190,6 +198,7 @@ impl Scheduler {
             meter: LoadMeter::default(),
             protection: Protection::default(),
             latest_round: None,
+            early_round_time: None,
             is_round_open: false,
             serving_index: None,
             late_excess_s: [0.0; 3],
@@ -213,6 +222,8 @@ impl Scheduler {
             is_expected: false,
             has_had_input: false,
             connection_count: 1,
+            weight: 1,
+            period_weight: 1,
             was_shed: false,
             has_been_late: false,
             polling_end_time: now,
@@ -234,6 +245,7 @@ impl Scheduler {
             body_end_time: None,
             defers_input: false,
             is_sending_bulk: false,
+            bulk_deadline: None,
             is_bulk_due: false,
             usage: 0,
         })
@@ -252,7 +264,10 @@ impl Scheduler {
     pub fn remove_client(&mut self, index: usize) {
         self.dequeue_client(index);
         self.dequeue_bulk(index);
-        self.clients.remove(index);
+        let client = self.clients.remove(index);
+        if client.is_admitted() {
+            self.meter.record_departure(client.weight);
+        }
     }
 
     /// Whether the client at `index` has had the time to load a reserve.
@@ -294,8 +309,10 @@ impl Scheduler {
         }
         // Its next requests must not overtake clients that still wait for the current round. Reading
         // them in the next round also saves a turn.
-        let next_round_time =
-            (client.round).map_or(now, |round| round.start_time + round.interval * 3 / 4);
+        let next_round_time = match (client.round, self.early_round_time) {
+            (Some(round), Some(time)) if round.start_time < time => time,
+            (round, _) => round.map_or(now, StartedRound::get_next_time),
+        };
         match self.latest_round {
             _ if client.class.is_some() => self.update_deadline(index),
             Some(round) if round.start_time >= next_round_time || client.is_behind => {
@@ -422,9 +439,7 @@ impl Scheduler {
     fn get_rank(&self, index: usize, now: Instant) -> Instant {
         let client = &self.clients[index];
         match client.status {
-            Status::Admitted(Seniority(time)) if client.usage <= self.admission.usage_allowance => {
-                time
-            }
+            Status::Admitted(Seniority(time)) if self.admission.allows_usage(client) => time,
             _ => now,
         }
     }
@@ -479,6 +494,11 @@ impl Scheduler {
 impl Client {
     fn is_admitted(&self) -> bool {
         matches!(self.status, Status::Admitted(_))
+    }
+
+    /// Whether it carries several clients, as a proxy's connection does.
+    fn is_shared(&self) -> bool {
+        self.weight > 1
     }
 
     fn is_interrupted(&self) -> bool {

@@ -7,7 +7,10 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::TurnReport;
-use super::meter::{LONG_SAMPLE_COUNT, MAX_REFUSAL_SHARE, SHORT_SAMPLE_COUNT, SampleTimes};
+use super::meter::{
+    LONG_SAMPLE_COUNT, MAX_REFUSAL_SHARE, MIN_UTILIZATION, SHORT_SAMPLE_COUNT, SampleTimes,
+};
+use super::turns::TURN_COST_BYTES;
 
 /// Protected connections and late turns may take this share of the thread.
 const PROTECTED_UTILIZATION: f64 = 0.98;
@@ -39,12 +42,20 @@ const LATE_COST_SHARE: f64 = 0.1;
 /// A shortage is lasting once the shortest window has shown it this many times in a row. A window of one more
 /// sample then measures it.
 const LASTING_SAMPLE_COUNT: usize = 4;
+/// A slow moment of the processor is expected to recur for this many samples.
+const SPEED_HISTORY_COUNT: usize = 300;
+/// No margin would cover a speed below this share of the present one. It was a fault, whose windows are left out.
+const FAULT_SPEED_SHARE: f64 = 0.6;
 
 #[derive(Default)]
 pub struct Protection {
     current: Sample,
     /// Newest first.
     samples: VecDeque<Sample>,
+    /// The work per second of the last short windows, newest first.
+    speeds: VecDeque<f64>,
+    /// The lowest of `speeds`, as a share of the present speed.
+    pub slowest_share: Option<f64>,
     /// The number of connections that can be protected. It is unknown until some are established.
     pub limit: Option<f64>,
     first_unprotected_rank: Option<Instant>,
@@ -54,12 +65,14 @@ pub struct Protection {
     correction: f64,
     /// The consecutive samples at which the shortest window could not sustain the admitted connections.
     shortage_count: usize,
+    is_bound_by_requests: bool,
 }
 
 /// An admitted connection.
 #[derive(Clone, Copy)]
 pub struct Member {
     pub rank: Instant,
+    pub weight: usize,
     pub is_established: bool,
 }
 
@@ -69,6 +82,7 @@ struct Sample {
     /// The work of protected, established connections outside late turns, and the time that it took.
     work: f64,
     work_s: f64,
+    turn_count: f64,
     sent_bytes: f64,
     /// The number of those connections, integrated over the period.
     protected_seconds: f64,
@@ -78,14 +92,33 @@ struct Sample {
     elapsed_s: f64,
 }
 
+impl Sample {
+    /// Includes the cost of the turns themselves, of which a busy thread needs fewer for the same `work`.
+    fn compute_total_work(&self) -> f64 {
+        self.work + self.turn_count * TURN_COST_BYTES as f64
+    }
+}
+
 impl Protection {
     pub fn is_protected(&self, rank: Instant) -> bool {
         self.first_unprotected_rank.is_none_or(|first| rank < first)
     }
 
+    /// Leaves the connections from `rank` on unprotected until the next sample.
+    pub fn exclude_from(&mut self, rank: Instant) {
+        let first_rank = self.first_unprotected_rank.get_or_insert(rank);
+        *first_rank = rank.min(*first_rank);
+    }
+
     /// Whether some admitted connections are not protected.
     pub fn has_shortage(&self) -> bool {
         self.first_unprotected_rank.is_some()
+    }
+
+    /// Whether requests cause more of the protected connections' work than bytes do. A minimal turn then
+    /// costs nearly as much as a normal one.
+    pub fn is_bound_by_requests(&self) -> bool {
+        self.is_bound_by_requests
     }
 
     /// Returns the number of connections that would fill the thread, if the admitted ones have exceeded it
@@ -119,6 +152,7 @@ impl Protection {
     pub fn record_turn(&mut self, member: Member, report: TurnReport, duration: Duration) {
         if self.is_measured(member) {
             self.current.work += report.compute_work() as f64;
+            self.current.turn_count += 1.0;
             self.current.work_s += duration.as_secs_f64();
             self.current.sent_bytes += report.sent_bytes as f64;
         }
@@ -131,10 +165,7 @@ impl Protection {
         members: &mut [Member],
         is_overloaded: bool,
     ) {
-        let measured_count = members
-            .iter()
-            .filter(|&&member| self.is_measured(member))
-            .count();
+        let measured_count = sum_weights(members, |member| self.is_measured(member));
         let sample = std::mem::take(&mut self.current);
         self.samples.truncate(LONG_SAMPLE_COUNT - 1);
         self.samples.push_front(Sample {
@@ -145,7 +176,11 @@ impl Protection {
             ..sample
         });
 
-        let member_count = members.len() as f64;
+        self.update_speeds();
+        self.is_bound_by_requests = self.sum_samples(LONG_SAMPLE_COUNT, |sample| {
+            sample.compute_total_work() - 4.0 * sample.sent_bytes
+        }) > 0.0;
+        let member_count = sum_weights(members, |_| true) as f64;
         let is_short = (self.compute_capacity(MIN_SAMPLE_COUNT))
             .is_some_and(|capacity| capacity < member_count);
         self.shortage_count = usize::from(is_short) * (self.shortage_count + 1);
@@ -209,14 +244,54 @@ impl Protection {
         Some(speed / demand).filter(|capacity| capacity.is_finite() && *capacity > 0.0)
     }
 
+    /// Adds the speed of the short window to `speeds`, and updates `slowest_share`.
+    fn update_speeds(&mut self) {
+        let [short_speed, long_speed] = [SHORT_SAMPLE_COUNT, LONG_SAMPLE_COUNT].map(|count| {
+            let work_s = self.sum_samples(count, |sample| sample.work_s);
+            let is_busy =
+                work_s > MIN_UTILIZATION * self.sum_samples(count, |sample| sample.elapsed_s);
+            is_busy.then(|| self.sum_samples(count, Sample::compute_total_work) / work_s)
+        });
+        self.speeds.truncate(SPEED_HISTORY_COUNT - 1);
+        self.speeds.push_front(short_speed.unwrap_or(f64::INFINITY));
+        let speed = short_speed.unwrap_or(0.0).max(long_speed.unwrap_or(0.0));
+        let fault_position = self
+            .speeds
+            .iter()
+            .position(|&other| other < FAULT_SPEED_SHARE * speed);
+        let count = fault_position.map_or(SPEED_HISTORY_COUNT, |position| {
+            position.saturating_sub(SHORT_SAMPLE_COUNT)
+        });
+        let lowest_speed = self
+            .speeds
+            .iter()
+            .take(count)
+            .copied()
+            .fold(speed, f64::min);
+        self.slowest_share = (speed > 0.0).then(|| lowest_speed / speed);
+    }
+
     fn sum_samples(&self, sample_count: usize, get_field: fn(&Sample) -> f64) -> f64 {
         self.samples.iter().take(sample_count).map(get_field).sum()
     }
 }
 
-/// Returns the rank that `senior_count` of `members` precede, if there are more.
+/// Returns the total weight of those `members` that satisfy `predicate`.
+pub fn sum_weights(members: &[Member], predicate: impl Fn(Member) -> bool) -> usize {
+    let members = members.iter().filter(|&&member| predicate(member));
+    members.map(|member| member.weight).sum()
+}
+
+/// Returns the rank of the first of `members` that exceeds a weight of `senior_count` together with its seniors.
 pub fn find_rank(members: &mut [Member], senior_count: usize) -> Option<Instant> {
-    (senior_count < members.len())
-        .then(|| members.select_nth_unstable_by_key(senior_count, |member| member.rank))
-        .map(|(_, member, _)| member.rank)
+    if sum_weights(members, |_| true) <= senior_count {
+        return None;
+    }
+    members.sort_unstable_by_key(|member| member.rank);
+    let mut total_weight = 0;
+    let junior = members.iter().find(|member| {
+        total_weight += member.weight;
+        total_weight > senior_count
+    });
+    junior.map(|member| member.rank)
 }

@@ -27,17 +27,14 @@ const MIN_DELAYED_COUNT: usize = 2;
 /// Arrivals may stretch a round to this share of its [`Round::max_duration`]. The rest is for a processor
 /// that slows down.
 const PACED_ROUND_SHARE: f64 = 0.75;
-/// A crowd that resumes is as short of time as the admitted clients, so it may postpone the end of a round
-/// to this share of the time after which they are late.
-const RESUMING_ROUND_SHARE: f64 = 0.85;
-/// It may also make a round overrun its [`Round::max_duration`] by this many intervals.
+/// A crowd that resumes is as short of time as the admitted clients, so it may make a round overrun its
+/// [`Round::max_duration`] by this many intervals, but not make it late.
 const RESUMING_OVERRUN_COUNT: f64 = 0.3;
 
 #[derive(Clone, Copy)]
 pub struct StartedRound {
     pub start_time: Instant,
     pub interval: Duration,
-    max_delay: Duration,
     max_duration: Duration,
 }
 
@@ -51,6 +48,13 @@ pub struct Urgency {
     /// The total of that time at `sample_time`.
     transfer_time: Duration,
     sample_time: Instant,
+}
+
+impl StartedRound {
+    /// Returns the time from which a round is its successor, and not that of a further track.
+    pub fn get_next_time(self) -> Instant {
+        self.start_time + self.interval * 3 / 4
+    }
 }
 
 impl Urgency {
@@ -102,15 +106,19 @@ impl Scheduler {
     /// See [`crate::Responder::start_round`].
     pub fn start_round(&mut self, round: Round, now: Instant) {
         self.had_backlog = self.queues.has_members_besides(Class::Deferred);
+        let spacing = round.spacing;
         let round = StartedRound {
             start_time: now,
             interval: round.interval.max(MIN_INTERVAL),
-            max_delay: round.max_delay,
             max_duration: round.max_duration,
         };
         (self.latest_round, self.is_round_open) = (Some(round), true);
+        let is_early = spacing < round.get_next_time() - now;
+        if is_early {
+            self.early_round_time = Some(now);
+        }
         while let Some((time, index)) = self.queues.peek_first(Class::Deferred)
-            && time <= now
+            && (time <= now || is_early)
         {
             self.join_round(index, round, now);
         }
@@ -142,7 +150,11 @@ impl Scheduler {
     }
 
     pub(super) fn join_round(&mut self, index: usize, round: StartedRound, now: Instant) {
-        self.join_round_at(index, round, round.start_time, now);
+        let client = &self.clients[index];
+        match client.is_behind && client.defers_input {
+            true => self.catch_up_with_round(index, round, now),
+            false => self.join_round_at(index, round, round.start_time, now),
+        }
     }
 
     /// Queues input that follows a large body, although `round` has started. It asks for the next body, which
@@ -192,7 +204,7 @@ impl Scheduler {
     /// Returns by how many intervals the service of protected connections trails their keys.
     pub(super) fn measure_delay(&self, now: Instant) -> f64 {
         // The first few may have been late with their requests.
-        let position = MIN_DELAYED_COUNT + self.admission.admitted_count / 100;
+        let position = MIN_DELAYED_COUNT + self.admission.connection_count / 100;
         self.queues
             .find_nth(Class::Due, position)
             .map_or(0.0, |index| {
@@ -220,24 +232,16 @@ impl Scheduler {
         else {
             return false;
         };
-        let waiting_count = self.queues.count_members(&[Class::Due]) as f64;
-        let elapsed = now - round.start_time;
-        match self.protection.limit {
-            _ if self.protection.has_shortage() => false,
-            Some(limit) if self.meter.are_arrivals_resuming() => {
-                let full_duration = round.max_duration.saturating_sub(round.max_delay);
-                let end = (round.max_duration + round.interval.mul_f64(RESUMING_OVERRUN_COUNT))
-                    .min(DEADLINE_INTERVAL_COUNT * round.interval);
-                elapsed + full_duration.mul_f64(waiting_count / limit.max(1.0))
-                    < end.mul_f64(RESUMING_ROUND_SHARE)
-            }
-            // A thread that slows down falls behind this even pace at once.
-            _ => {
-                let admitted_count = self.admission.admitted_count.max(1) as f64;
-                elapsed.div_duration_f64(round.max_duration.mul_f64(PACED_ROUND_SHARE))
-                    < 1.0 - waiting_count / admitted_count
-            }
-        }
+        let duration = match self.meter.are_arrivals_resuming() {
+            true => (round.max_duration + round.interval.mul_f64(RESUMING_OVERRUN_COUNT))
+                .min(DEADLINE_INTERVAL_COUNT * round.interval),
+            false => round.max_duration.mul_f64(PACED_ROUND_SHARE),
+        };
+        let waiting_share = self.queues.count_members(&[Class::Due]) as f64
+            / self.admission.connection_count.max(1) as f64;
+        // The pace is even, so a thread that slows down falls behind it at once.
+        !self.protection.has_shortage()
+            && (now - round.start_time).div_duration_f64(duration) < 1.0 - waiting_share
     }
 
     /// Returns the class and the key of the admitted connection at `index`.
@@ -245,7 +249,7 @@ impl Scheduler {
         let (client, rank) = (&self.clients[index], self.get_rank(index, now));
         // One that exceeds its allowance, or catches up after an overload, takes whatever time it gets.
         let is_recovering = client.has_been_late && !client.is_established(now);
-        let is_bounded = client.usage <= self.admission.usage_allowance && !is_recovering;
+        let is_bounded = self.admission.allows_usage(client) && !is_recovering;
         match is_bounded && self.protection.is_protected(rank) {
             true => (Class::Due, client.due_time),
             false => (Class::Unprotected, rank),

@@ -1,3 +1,5 @@
+mod proxies;
+
 use super::*;
 use crate::{Applicant, Round};
 
@@ -81,10 +83,10 @@ impl Thread {
         }
     }
 
-    fn start_round(&mut self, max_delay_ms: u64, indexes: &[usize]) {
+    fn start_round(&mut self, spacing_ms: u64, indexes: &[usize]) {
         let round = Round {
             interval: INTERVAL,
-            max_delay: Duration::from_millis(max_delay_ms),
+            spacing: Duration::from_millis(spacing_ms),
             max_duration: Duration::from_millis(500),
         };
         self.scheduler.start_round(round, self.now);
@@ -108,10 +110,10 @@ fn round_follows_the_previous_one_unless_that_waits_for_unprotected_clients() {
         let mut thread = Thread::with_clients(3);
         thread.scheduler.protection.record_delay(delay_count);
         thread.scheduler.finish_sample(thread.now);
-        thread.start_round(0, &[0, 2, 1]);
+        thread.start_round(333, &[0, 2, 1]);
         assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
         thread.work_for(333);
-        thread.start_round(100, &[2]);
+        thread.start_round(333, &[2]);
         assert_eq!(thread.serve_all(), expected);
     }
 }
@@ -129,7 +131,7 @@ fn round_starts_with_slow_links_and_ends_with_long_reserves() {
             Some(Duration::from_millis(transfer_ms))
         });
     }
-    thread.start_round(0, &[0, 1, 2, 3]);
+    thread.start_round(333, &[0, 1, 2, 3]);
     assert_eq!(thread.serve_all(), [2, 3, 1, 0]);
 }
 
@@ -137,7 +139,7 @@ fn round_starts_with_slow_links_and_ends_with_long_reserves() {
 fn input_after_a_large_body_overtakes_nobody_but_a_window_update_does() {
     for (has_unsent_body, expected) in [(false, [0, 1]), (true, [1, 0])] {
         let mut thread = Thread::with_clients(2);
-        thread.start_round(0, &[0, 1]);
+        thread.start_round(333, &[0, 1]);
         thread.serve_turn(TurnReport {
             has_unsent_body,
             ..LARGE_BODY
@@ -151,7 +153,7 @@ fn input_after_a_large_body_overtakes_nobody_but_a_window_update_does() {
 fn client_that_is_behind_gets_a_further_body_in_the_same_round() {
     for (is_behind, expected) in [(false, [0, 1]), (true, [1, 0])] {
         let mut thread = Thread::with_clients(2);
-        thread.start_round(0, &[0, 1]);
+        thread.start_round(333, &[0, 1]);
         if is_behind {
             thread.scheduler.expect_input(1);
         }
@@ -184,7 +186,7 @@ fn arrivals_follow_admitted_clients_and_long_handshake_queue_is_served_newest_fi
 fn arrivals_precede_a_round_only_while_that_is_ahead_of_its_pace() {
     for (elapsed_ms, expected) in [(187, [4, 1, 0]), (188, [1, 4, 0])] {
         let mut thread = Thread::with_clients(4);
-        thread.start_round(0, &[0, 1, 2, 3]);
+        thread.start_round(333, &[0, 1, 2, 3]);
         thread.serve_turn(LARGE_BODY);
         thread.serve_turn(LARGE_BODY);
         thread.work_for(elapsed_ms);
@@ -196,10 +198,10 @@ fn arrivals_precede_a_round_only_while_that_is_ahead_of_its_pace() {
 #[test]
 fn reaction_to_a_round_precedes_the_next() {
     let mut thread = Thread::with_clients(3);
-    thread.start_round(0, &[0]);
+    thread.start_round(333, &[0]);
     thread.serve_turn(TurnReport::default());
     thread.work_for(333);
-    thread.start_round(100, &[1, 2]);
+    thread.start_round(333, &[1, 2]);
     assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
     thread.work_for(200);
     thread.scheduler.schedule_input(0, thread.now);
@@ -251,7 +253,7 @@ fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() 
     for (has_spare_server, waits_ms) in [(false, &[666, 666][..]), (true, &[666])] {
         let mut thread = Thread::with_clients(1);
         thread.scheduler.has_spare_server = has_spare_server;
-        thread.start_round(0, &[0]);
+        thread.start_round(333, &[0]);
         for &wait_ms in waits_ms {
             assert!(thread.scheduler.get_seniority(0).is_some());
             thread.work_for(wait_ms);
@@ -276,7 +278,7 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
     let mut thread = Thread::with_clients(1);
     thread.scheduler.has_spare_server = true;
     for has_refused in [true, false] {
-        thread.start_round(0, &[0]);
+        thread.start_round(333, &[0]);
         thread.work_for(666);
         if !has_refused {
             // It has nowhere to go, so it is shed only when it is late again.
@@ -325,7 +327,7 @@ fn response_that_waits_behind_a_full_socket_keeps_the_deadline_of_its_request() 
 #[test]
 fn pause_of_the_thread_makes_nobody_late() {
     let mut thread = Thread::with_clients(1);
-    thread.start_round(0, &[0]);
+    thread.start_round(333, &[0]);
     thread.now += Duration::from_millis(700);
     assert_eq!(
         thread.serve_turn(LARGE_BODY).unwrap().kind,
@@ -353,7 +355,7 @@ fn bulk_output_yields_until_its_timeout() {
 #[test]
 fn senior_client_that_takes_far_more_than_its_share_yields() {
     let mut thread = Thread::with_clients(2);
-    thread.start_round(0, &[0, 1]);
+    thread.start_round(333, &[0, 1]);
     let report = TurnReport {
         sent_bytes: 1 << 20,
         has_more_work: true,
@@ -377,4 +379,73 @@ fn only_a_client_that_was_promised_nothing_is_evicted() {
     assert_eq!(thread.scheduler.find_evictable_client(thread.now), Some(1));
     thread.scheduler.remove_client(1);
     assert_eq!(thread.scheduler.find_evictable_client(thread.now), None);
+}
+
+#[test]
+fn round_that_follows_a_late_one_includes_deferred_input() {
+    for (spacing_ms, is_input_early, expected) in [
+        (333, true, [0, 1]),
+        (150, true, [1, 0]),
+        (150, false, [1, 0]),
+    ] {
+        let mut thread = Thread::with_clients(2);
+        thread.start_round(333, &[1]);
+        thread.serve_turn(LARGE_BODY);
+        thread.work_for(150);
+        if is_input_early {
+            thread.scheduler.schedule_input(1, thread.now);
+        }
+        thread.start_round(spacing_ms, &[0]);
+        thread.scheduler.schedule_input(1, thread.now);
+        assert_eq!(thread.serve_all(), expected);
+    }
+}
+
+#[test]
+fn client_that_is_behind_keeps_its_key_when_a_round_answers_its_reload() {
+    for (is_behind, expected) in [(false, [1, 0]), (true, [0, 1])] {
+        let mut thread = Thread::with_clients(2);
+        thread.start_round(333, &[0]);
+        thread.work_for(600);
+        if is_behind {
+            thread.scheduler.expect_input(0);
+        }
+        thread.serve_turn(LARGE_BODY);
+        thread.work_for(66);
+        thread.start_round(333, &[0, 1]);
+        assert_eq!(thread.serve_all(), expected);
+    }
+}
+
+#[test]
+fn new_client_and_its_siblings_load_three_segments_without_deferral() {
+    let mut thread = Thread::with_clients(0);
+    thread.add_arrivals(3, false);
+    let Thread { scheduler, now } = &mut thread;
+    let seniority = scheduler.admit_client(0, Applicant::New, *now).unwrap();
+    scheduler.admit_client(1, Applicant::Sibling(seniority), *now);
+    scheduler.admit_client(2, Applicant::Resuming, *now);
+    while thread.serve_turn(LARGE_BODY).is_some() {}
+    for (delay_ms, expected) in [(3000, [false, false, true]), (2000, [true; 3])] {
+        thread.sleep_for(delay_ms);
+        let may_defer = |index| thread.scheduler.may_defer_body(index, thread.now);
+        assert_eq!([0, 1, 2].map(may_defer), expected);
+    }
+}
+
+#[test]
+fn full_socket_does_not_postpone_the_timeout_of_bulk_output() {
+    let mut thread = Thread::with_clients(2);
+    for (has_bulk_output, delay_ms) in [(true, 300), (false, 100), (true, 200)] {
+        thread.scheduler.schedule_input(1, thread.now);
+        thread.serve_turn(TurnReport {
+            has_bulk_output,
+            has_unsent_body: true,
+            ..LARGE_BODY
+        });
+        thread.work_for(delay_ms);
+    }
+    thread.scheduler.schedule_input(0, thread.now);
+    let turn = thread.serve_turn(LARGE_BODY).unwrap();
+    assert_eq!((turn.index, turn.kind), (1, TurnKind::DueBulk));
 }

@@ -11,6 +11,8 @@ use crate::STARTUP_DURATION;
 pub const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 /// A request costs about as much time as this much output.
 pub const REQUEST_COST_BYTES: u64 = 16 * 1024;
+/// The same for a turn, with its system calls and cache misses.
+pub const TURN_COST_BYTES: u64 = 48 * 1024;
 /// A ClientHello gets a late turn after this time. It is never dropped, because it may come from an
 /// admitted client that needs a further connection.
 pub const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(400);
@@ -35,6 +37,8 @@ const MAX_LANE_DELAY: Duration = Duration::from_millis(60);
 const BEHIND_SERVED_SHARE: f64 = 0.85;
 /// A lane may be this far ahead of its share, or behind it.
 const MAX_LATE_EXCESS_S: f64 = 0.001;
+/// The thread was stopped for the rest of a longer turn, as by a CPU quota. All turns share that time.
+const MAX_TURN_DURATION: Duration = Duration::from_millis(3);
 /// A client that takes a further large body within this time is filling its buffer.
 const MAX_CATCH_UP_GAP: Duration = Duration::from_millis(150);
 
@@ -115,14 +119,16 @@ impl Scheduler {
         };
         let (can_clients_move, rank) = (self.can_clients_move(), self.get_rank(index, now));
         let client = &mut self.clients[index];
-        if client.is_admitted() && now >= client.get_late_time() {
+        let is_too_costly =
+            self.protection.is_bound_by_requests() && !self.protection.is_protected(rank);
+        if client.is_admitted() && (is_too_costly || now >= client.get_late_time()) {
             let was_late = std::mem::replace(&mut client.was_late, true);
             client.has_been_late |= !self.protection.is_protected(rank);
             let can_move = can_clients_move && !client.has_stayed(now);
             if client.is_established(now) {
                 self.record_late_turn(now);
             }
-            if was_late || can_move {
+            if was_late || can_move || is_too_costly {
                 self.shed_client(index, now);
             }
         }
@@ -149,7 +155,9 @@ impl Scheduler {
 
     /// Call it before removing a connection that the turn has closed.
     pub fn finish_turn(&mut self, turn: Turn, report: TurnReport, now: Instant) {
-        let (index, duration) = (turn.index, self.advance_clock(now));
+        let (index, elapsed) = (turn.index, self.advance_clock(now));
+        let duration = elapsed.min(MAX_TURN_DURATION);
+        self.meter.record_loop_time(elapsed - duration);
         self.serving_index = None;
         self.charge_lanes(turn, duration);
         self.update_client(turn, report, now);
@@ -164,7 +172,9 @@ impl Scheduler {
         let activity = match member {
             Some(member) if member.is_established => Activity::Established,
             None if is_refusal => Activity::Refusal,
-            _ => Activity::Background,
+            _ if turn.kind == TurnKind::Bulk => Activity::Background,
+            None if client.status != Status::Undecided => Activity::Background,
+            _ => Activity::Startup,
         };
         self.meter
             .record_turn(activity, duration, report.sent_bytes);
@@ -257,12 +267,13 @@ impl Scheduler {
             client.interval = DEFAULT_INTERVAL;
         }
 
-        let is_large = report.sent_bytes >= LARGE_WRITE_BYTES;
+        // A large write of a shared connection says nothing about any of its clients.
+        let is_large = report.sent_bytes >= LARGE_WRITE_BYTES && !client.is_shared();
         client.is_sending_bulk |= report.has_bulk_output;
         let follows_body = (client.body_end_time.take_if(|_| is_large))
             .is_some_and(|end_time| now < end_time + MAX_CATCH_UP_GAP);
         if (follows_body && (client.is_sending_bulk || client.is_behind))
-            || (client.was_shed && client.is_behind)
+            || (client.was_shed && client.is_behind && !client.is_shared())
         {
             // It takes whatever time is idle, which says nothing about the capacity.
             client.established_time = now + STARTUP_DURATION;
@@ -270,9 +281,10 @@ impl Scheduler {
         let has_ended_body = is_large && !report.has_unsent_body;
         client.defers_input = has_ended_body && !client.is_sending_bulk;
         client.is_sending_bulk &= report.has_unsent_body;
+        client.bulk_deadline.take_if(|_| !report.has_unsent_body);
         if has_ended_body {
             client.body_end_time = Some(now);
-            if !client.is_new {
+            if client.first_load_end_time < now + STARTUP_DURATION && !client.is_new {
                 // It has resumed, with the reserve that it brought from another server.
                 client.first_load_end_time = now;
             }
@@ -281,19 +293,19 @@ impl Scheduler {
 
     /// The timeout runs on if other turns leave the bulk output where it was.
     fn enqueue_bulk(&mut self, index: usize, now: Instant) {
-        let client = &self.clients[index];
         if self.bulk_queue.find_key(index).is_none() {
-            let key = match client.is_established(now) {
+            let key = match self.clients[index].is_established(now) {
                 true => self.get_rank(index, now),
                 false => now,
             };
             self.bulk_queue.insert(key, index);
         }
-        if !client.is_admitted() {
-            self.bulk_deadlines.insert(now + MAX_BODY_PAUSE, index);
-        } else if self.bulk_deadlines.find_key(index).is_none() {
-            self.bulk_deadlines.insert(now + BULK_TIMEOUT, index);
-        }
+        let client = &mut self.clients[index];
+        let deadline = match client.is_admitted() {
+            true => *client.bulk_deadline.get_or_insert(now + BULK_TIMEOUT),
+            false => now + MAX_BODY_PAUSE,
+        };
+        self.bulk_deadlines.insert(deadline, index);
     }
 
     /// Promotes the connections that have waited long enough for idle time, and returns the first one
@@ -303,7 +315,7 @@ impl Scheduler {
             self.dequeue_bulk(index);
             let client = &mut self.clients[index];
             if client.is_admitted() {
-                client.is_bulk_due = true;
+                (client.is_bulk_due, client.bulk_deadline) = (true, None);
                 client
                     .input_deadline
                     .get_or_insert(now + super::MAX_INPUT_WAIT);

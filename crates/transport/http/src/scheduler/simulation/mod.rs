@@ -180,6 +180,35 @@ fn surge_ends_in_a_steady_audience() {
     });
 }
 
+/// A slowdown without a precedent can still stall the newest clients, so the test judges the mean of its seeds.
+#[test]
+fn audience_beyond_a_varying_capacity_is_refused_before_it_stalls() {
+    let setup = Setup {
+        groups: vec![create_group(1.25, 0.0..20.0)],
+        duration_s: 40.0,
+        speed_noise: 0.15,
+        ..Setup::default()
+    };
+    let outcomes = Vec::from_iter((0..8).map(|seed| simulate(&setup, seed)));
+    (outcomes.iter()).for_each(|outcome| assert_admitted_share(outcome, 20..40, 0.75));
+    let players = outcomes.iter().flat_map(|outcome| &outcome.groups[0]);
+    let admitted = Vec::from_iter(players.filter(|player| player.has_joined()).cloned());
+    assert!(compute_percent(&admitted, |player| !player.has_stalled) >= 97);
+}
+
+#[test]
+fn failover_beyond_the_capacity_stalls_few_established_clients() {
+    let moved = Group {
+        is_moved: true,
+        ..create_group(0.8, 16.0..16.01)
+    };
+    check_setup(&create_setup(0.8, &[moved]), |outcome| {
+        for players in &outcome.groups[..2] {
+            assert!(compute_percent(players, |player| !player.has_stalled) >= 97);
+        }
+    });
+}
+
 #[test]
 fn further_connection_of_an_admitted_client_is_answered_during_a_surge() {
     let siblings = Group {

@@ -147,6 +147,7 @@ struct World<'a> {
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
     published_count: u64,
+    publication_time: Duration,
     probe_time: Duration,
     speed_factor: f64,
     /// The used share of the current quota.
@@ -173,6 +174,7 @@ pub fn simulate(setup: &Setup, seed: u64) -> Outcome {
         events: BTreeMap::new(),
         event_count: 0,
         published_count: start.div_duration_f64(PART_DURATION) as u64 + 1,
+        publication_time: Duration::ZERO,
         probe_time: start,
         speed_factor: 1.0,
         used_quota: 0.0,
@@ -348,7 +350,7 @@ impl World<'_> {
         };
         let round = Round {
             interval: PART_DURATION,
-            max_delay: compute_delay(position),
+            spacing: self.now - std::mem::replace(&mut self.publication_time, self.now),
             max_duration: PART_DURATION + compute_delay(position + 1),
         };
         self.scheduler.start_round(round, now);

@@ -1,0 +1,129 @@
+//! Connections that carry many clients, and threads whose work is mostly requests.
+
+use super::*;
+
+const SHARED_CLIENT_COUNT: usize = 100;
+/// One interval of a connection with [`SHARED_CLIENT_COUNT`] clients of small parts.
+const SMALL_PARTS: TurnReport = TurnReport {
+    request_count: 4 * SHARED_CLIENT_COUNT,
+    ..LARGE_BODY
+};
+
+impl Thread {
+    /// For 8 s, each of the first `count` connections takes `turn_ms` in every sample, and is behind.
+    fn serve_behind(&mut self, count: usize, report: TurnReport, turn_ms: u64) {
+        for _ in 0..80 {
+            for index in 0..count {
+                self.scheduler.schedule_input(index, self.now);
+                let turn = self.scheduler.poll_turn(self.now).unwrap();
+                (self.scheduler).record_open_requests(index, report.request_count);
+                self.scheduler.expect_input(index);
+                self.now += Duration::from_millis(turn_ms);
+                self.scheduler.finish_turn(turn, report, self.now);
+            }
+            self.sleep_for(100 - count as u64 * turn_ms);
+            self.scheduler.finish_sample(self.now);
+        }
+    }
+
+    /// Returns whether a new connection with `open_count` requests is admitted.
+    fn apply_for_admission(&mut self, applicant: Applicant, open_count: usize) -> bool {
+        let index = self.scheduler.add_client(false, self.now);
+        self.scheduler.record_open_requests(index, open_count);
+        (self.scheduler.admit_client(index, applicant, self.now)).is_some()
+    }
+}
+
+#[test]
+fn shared_connections_count_for_their_clients_although_some_are_behind() {
+    let mut thread = Thread::with_clients(40);
+    thread.serve_behind(40, SMALL_PARTS, 2);
+    assert_eq!(thread.scheduler.get_load(thread.now).admitted_count, 4000);
+    assert!((thread.scheduler.clients.iter()).all(|(_, client)| client.is_established(thread.now)));
+    let results = [(); 20].map(|()| thread.apply_for_admission(Applicant::Resuming, 401));
+    // They take 80% of the thread, which therefore has room for a quarter more.
+    assert!((9..=11).contains(&results.iter().filter(|&&result| result).count()));
+}
+
+#[test]
+fn saturated_thread_without_established_connections_is_full() {
+    for (turn_ms, is_full) in [(1, false), (2, true)] {
+        let mut thread = Thread::with_clients(50);
+        thread.serve_behind(50, LARGE_BODY, turn_ms);
+        assert!(!thread.scheduler.clients[0].is_established(thread.now));
+        assert_eq!(thread.apply_for_admission(Applicant::New, 1), !is_full);
+    }
+}
+
+#[test]
+fn input_of_a_shared_connection_is_not_deferred() {
+    let mut thread = Thread::with_clients(2);
+    thread.scheduler.record_open_requests(1, 400);
+    thread.start_round(333, &[0, 1]);
+    thread.serve_turn(SMALL_PARTS);
+    thread.scheduler.schedule_input(1, thread.now);
+    assert_eq!(thread.serve_all(), [1, 0]);
+}
+
+#[test]
+fn shared_connection_beside_single_clients_keeps_its_seniority() {
+    let mut thread = Thread::with_clients(400);
+    let single_report = TurnReport {
+        sent_bytes: 1 << 20,
+        ..TurnReport::default()
+    };
+    for _ in 0..3 {
+        thread.start_round(333, &Vec::from_iter(1..400));
+        while thread.serve_turn(single_report).is_some() {}
+        thread.scheduler.record_open_requests(0, 400);
+        thread.scheduler.schedule_input(0, thread.now);
+        thread.serve_turn(TurnReport {
+            sent_bytes: 100 << 20,
+            ..single_report
+        });
+        thread.sleep_for(1000);
+        thread.scheduler.finish_sample(thread.now);
+    }
+    let Scheduler {
+        clients, admission, ..
+    } = &mut thread.scheduler;
+    for (index, is_allowed) in [(0, true), (1, false)] {
+        clients[index].usage = 100 << 20;
+        assert_eq!(admission.allows_usage(&clients[index]), is_allowed);
+    }
+}
+
+#[test]
+fn shed_connection_is_answered_only_if_that_is_cheaper_than_serving_it() {
+    let large_parts = TurnReport {
+        sent_bytes: 16_000_000,
+        ..SMALL_PARTS
+    };
+    for (report, is_answered) in [(large_parts, true), (SMALL_PARTS, false)] {
+        let mut thread = Thread::with_clients(10);
+        thread.serve_behind(10, report, 2);
+        thread.scheduler.shed_client(0, thread.now);
+        assert_eq!(thread.scheduler.was_shed(0), is_answered);
+    }
+}
+
+#[test]
+fn stop_of_the_thread_during_a_startup_lowers_the_limit() {
+    let mut thread = Thread::with_clients(40);
+    for _ in 0..80 {
+        thread.start_round(333, &Vec::from_iter(0..40));
+        while let Some(turn) = thread.scheduler.poll_turn(thread.now) {
+            thread.now += Duration::from_micros(500);
+            thread.scheduler.finish_turn(turn, LARGE_BODY, thread.now);
+        }
+        thread.add_arrivals(1, false);
+        let turn = thread.scheduler.poll_turn(thread.now).unwrap();
+        thread.now += Duration::from_millis(70);
+        (thread.scheduler).finish_turn(turn, TurnReport::default(), thread.now);
+        thread.scheduler.remove_client(turn.index);
+        thread.sleep_for(10);
+        thread.scheduler.finish_sample(thread.now);
+    }
+    let limit = thread.scheduler.get_load(thread.now).admission_limit;
+    assert!(limit < Some(50), "limit={limit:?}");
+}
