@@ -64,6 +64,7 @@ fn create_append(indices: Range<u64>, previous_end_s: Option<i64>) -> (AppendReq
         source: "run-1".into(),
         gateway: "gateway-1".into(),
         tracks: vec![TrackAppend {
+            position: None,
             keys: Vec::new(),
             events: Vec::new(),
             track: "v0".into(),

@@ -188,6 +188,7 @@ impl Binding {
             source: self.source.clone(),
             track: self.track.clone(),
             segment_number: self.segment_number,
+            shift_us: self.run.is_some().then_some(self.shift_us),
             started_at_us: self.started_at_us,
             arrived_at_us,
             ..FragmentInfo::describe_media(&media)

@@ -77,8 +77,19 @@ impl Forwarder {
         // A standby that overtook the selected source would replace it, although its media is here.
         let max_standby_arrival_us =
             find_oldest_head_us(sources, |source| source.state == SourceState::Selected);
+        // The origins' reply can show that all later generations of a run have the wrong number too.
+        let unverified = sources.sources.iter().filter(|(_, source)| {
+            (source.tracks.values()).any(|(track, uploader)| uploader.awaits_status(track))
+        });
+        let unverified =
+            Vec::from_iter(unverified.filter_map(|(id, _)| runs.named.find_generation(id)));
         let mut uploads = Vec::new();
         for (id, source) in &mut sources.sources {
+            if unverified.iter().any(|&(run, earlier)| {
+                (runs.named.find_generation(id)).is_some_and(|own| own.0 == run && own.1 > earlier)
+            }) {
+                continue;
+            }
             for (name, (track, uploader)) in &mut source.tracks {
                 let upload_context = UploadContext {
                     context: *context,

@@ -4,8 +4,12 @@
 //! too. Otherwise the run begins a period, which the other tracks join. A source's decode times only
 //! rise, so a period that steps back is a new source: the run's next generation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
+use livetier_sequencer::sources::EncoderPosition;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -16,7 +20,7 @@ use super::{
 };
 
 /// The origins' sources are searched for this many generations after the newest known one.
-const MAX_UNKNOWN_GENERATIONS: u32 = 4096;
+const MAX_UNKNOWN_GENERATIONS: i32 = 4096;
 const MAX_EARLIER_SPANS: usize = 16;
 /// Tracks that step together do so within this much media.
 const MAX_STEP_DISTANCE_US: i64 = 1_000_000;
@@ -28,9 +32,11 @@ const ROUNDING_US: i64 = 1000;
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Generations {
-    newest: u32,
+    newest: i32,
+    /// Negative if media from before a step back has arrived after that which follows it.
+    oldest: i32,
     /// The generation of a track that has had no fragment.
-    initial: u32,
+    initial: i32,
     period: Period,
     tracks: BTreeMap<String, TrackTimeline>,
     #[serde(skip)]
@@ -45,7 +51,7 @@ struct Period {
     offset_us: i64,
     /// The end of the previous period, in its own decode times.
     previous_end_us: i64,
-    previous_generation: u32,
+    previous_generation: i32,
     start_us: i64,
     /// The difference between arrival and decode time at its start.
     delay_us: i64,
@@ -60,6 +66,8 @@ struct TrackTimeline {
     earlier_spans: Vec<Span>,
     period: Period,
     position: Option<Position>,
+    /// The track's first fragment, while a step back may precede it unnoticed.
+    first_position: Option<EncoderPosition>,
     /// The first of the fragments that wait for a decision.
     #[serde(skip)]
     step: Option<Step>,
@@ -70,7 +78,7 @@ struct TrackTimeline {
 #[serde(default)]
 pub(crate) struct Span {
     #[serde(rename = "current")]
-    pub generation: u32,
+    pub generation: i32,
     /// Added to the encoder's decode times.
     pub shift_us: i64,
     /// The numbers and the encoder's decode time at its start, and at its end once it has ended.
@@ -98,8 +106,56 @@ enum Resolution {
 }
 
 impl Generations {
-    pub fn get_newest(&self) -> u32 {
+    pub fn get_newest(&self) -> i32 {
         self.newest
+    }
+
+    pub fn list_numbers(&self) -> RangeInclusive<i32> {
+        self.oldest..=self.newest
+    }
+
+    /// Handles a fragment of `track` that belongs to `generation + change`. Returns the generations that
+    /// are off by `change`: if the track still counts from `generation`, the later ones are too.
+    pub fn renumber_generations(
+        &mut self,
+        track: &str,
+        generation: i32,
+        change: i32,
+    ) -> RangeInclusive<i32> {
+        let is_counted = self.tracks.get(track).is_some_and(|track| {
+            (track.earlier_spans.iter().chain([&track.span]))
+                .any(|span| span.generation == generation)
+        });
+        let last = if is_counted { self.newest } else { generation };
+        if is_counted {
+            let numbers = self.tracks.values_mut().flat_map(|track| {
+                let spans = track.earlier_spans.iter_mut().chain([&mut track.span]);
+                (spans.map(|span| &mut span.generation))
+                    .chain([&mut track.period.previous_generation])
+            });
+            let own = [
+                &mut self.newest,
+                &mut self.initial,
+                &mut self.period.previous_generation,
+            ];
+            for number in numbers.chain(own).filter(|number| **number >= generation) {
+                *number += change;
+            }
+        }
+        self.oldest = self.oldest.min(generation + change);
+        self.newest = self.newest.max(generation + change);
+        generation..=last
+    }
+
+    /// Gives the track `name` the shift that its recording has, unless it has had a fragment.
+    pub fn restore_shift(&mut self, name: &str, shift_us: i64) {
+        let span = Span {
+            shift_us,
+            ..self.get_span(name)
+        };
+        if shift_us != 0 && !self.tracks.contains_key(name) {
+            self.tracks.entry(name.into()).or_default().span = span;
+        }
     }
 
     pub fn get_span(&self, track: &str) -> Span {
@@ -131,6 +187,7 @@ impl Generations {
         if let Some(newest) = newest {
             *self = Self {
                 newest,
+                oldest: self.oldest,
                 initial: newest,
                 ..Self::default()
             };
@@ -154,6 +211,11 @@ impl Generations {
         let key = order.get_key();
         let waiting = track.step.take_if(|step| step.key == key);
         if succession != Succession::NextFragment
+            && let Some(generation) = track.prepend_span(order)
+        {
+            (self.oldest, self.is_changed) = (self.oldest.min(generation), true);
+        }
+        if succession != Succession::NextFragment
             && (order.start_us - position.end_us).abs() > ROUNDING_US
             && let Some(span) = track.find_earlier_span(order)
         {
@@ -168,11 +230,19 @@ impl Generations {
             && placement == Placement::Newest
             && order.is_independent
             && order.start_us > position.start_us
+            && track.step.is_none_or(|step| step.key <= key)
             && (excess_us > MAX_STEP_DISTANCE_US || has_new_times);
         let follows_jump = (track.step).is_some_and(|step| {
             step.direction == Direction::Forward && step.key < key && step.key.2 < key.2
         });
+        // It may precede a jump forward.
+        let is_overtaken = (track.first_position).is_some_and(|first| {
+            order
+                .to_position(track.span.shift_us)
+                .is_overtaken_by(&first)
+        });
         let Some((direction, succession)) = (position.find_step(order, placement, context))
+            .filter(|&(_, succession)| succession > Succession::Unproven || !is_overtaken)
             .or(follows_jump.then_some((Direction::Forward, Succession::Later)))
             .or(is_left_behind.then_some((Direction::Forward, Succession::NextFragment)))
         else {
@@ -197,6 +267,8 @@ impl Generations {
     pub fn shift_times(&mut self, shift: TimeShift) {
         for track in self.tracks.values_mut() {
             (track.position.iter_mut()).for_each(|position| position.shift_times(shift));
+            (track.first_position.iter_mut())
+                .for_each(|first| shift.apply_to(&mut first.arrived_at_us));
             track.step = None;
         }
     }
@@ -207,8 +279,8 @@ impl Generations {
     }
 
     /// A track starts in the newest period, unless its first fragment is at the end of the previous one.
-    /// That fragment waits for earlier ones of the same burst, which may precede a step, and for the
-    /// decision on a step of another track that it follows.
+    /// That fragment waits for earlier ones of the same burst, which may precede a step, and for a step of
+    /// the other tracks that it follows.
     fn add_track(&mut self, name: &str, order: &Order, context: &Context) -> Option<Span> {
         let (period, span) = (self.period, self.get_span(name));
         let mut steps = self
@@ -220,6 +292,18 @@ impl Generations {
         }) {
             return None;
         }
+        let max_distance_us = context.get_max_track_distance_us();
+        let mut positions = self
+            .tracks
+            .values()
+            .filter_map(|other| other.position)
+            .peekable();
+        let has_other_times = positions.peek().is_some()
+            && positions.all(|own| {
+                !(own.first_us - max_distance_us..=own.end_us + max_distance_us)
+                    .contains(&order.start_us)
+                    && (order.delay_us - own.get_delay_us()).abs() > max_distance_us
+            });
         let track = self.tracks.entry(name.into()).or_insert(TrackTimeline {
             span,
             ..TrackTimeline::default()
@@ -232,8 +316,8 @@ impl Generations {
                 ..step
             });
         }
-        let is_reordered =
-            context.running_us - first.since_us >= context.settings.reorder_timeout_us;
+        let waited_us = context.running_us - first.since_us;
+        let is_reordered = waited_us >= context.settings.reorder_timeout_us;
         if order.sequence_number > 1 && (step.key > first.key || !is_reordered) {
             return None;
         }
@@ -245,17 +329,26 @@ impl Generations {
         let distance_us = order.start_us.abs_diff(period.previous_end_us);
         let is_late = order.start_us < period.previous_end_us
             && distance_us < order.start_us.abs_diff(period.start_us)
-            && distance_us < context.get_max_track_distance_us() as u64;
+            && distance_us < max_distance_us as u64;
+        if has_other_times
+            && !is_late
+            && waited_us < context.get_target_duration_us() + STEP_TIMEOUT_US
+        {
+            return None;
+        }
         (track.span, track.period) = match period.index > 0 && is_late {
             true => (previous, Period::default()),
             false => {
                 track
                     .earlier_spans
                     .extend((period.index > 0).then_some(previous));
-                let first = (order.get_numbers(), order.start_us);
+                track.first_position =
+                    (period.index == 0).then(|| order.to_position(span.shift_us));
+                let first = (order.get_numbers(), order.start_us - span.shift_us);
                 (
                     Span {
                         generation: self.newest,
+                        shift_us: span.shift_us,
                         first,
                         ..Span::default()
                     },
@@ -298,6 +391,8 @@ impl Generations {
         let is_ordered = match succession {
             Succession::NextFragment => true,
             Succession::NextSegment => is_reordered,
+            // Both sides of a jump forward have one source, which takes them in any order.
+            Succession::Later if is_forward => is_reordered,
             Succession::Later | Succession::Unproven => is_overdue,
         };
         let is_common = others.clone().all(|(other, own)| {
@@ -374,12 +469,13 @@ impl Generations {
             Resolution::BeginPeriod => {
                 let is_back = step.direction == Direction::Back;
                 let shift_us = if is_back { 0 } else { old_us };
-                self.newest += u32::from(is_back);
+                self.newest += i32::from(is_back);
                 generation = self.newest;
                 self.period = Period {
                     index: self.period.index + 1,
                     offset_us: self.period.offset_us + seamless_us - shift_us,
-                    previous_end_us: position.end_us,
+                    // The requests just before the step may be missing.
+                    previous_end_us: order.start_us + seamless_us - old_us,
                     previous_generation: track.span.generation,
                     start_us: order.start_us - old_us + shift_us,
                     delay_us: step.delay_us + old_us - shift_us,
@@ -426,6 +522,22 @@ impl Step {
 }
 
 impl TrackTimeline {
+    /// Adds a span before all others, and returns its generation, if `order` shows that the timestamps went
+    /// back before the track's first fragment.
+    fn prepend_span(&mut self, order: &Order) -> Option<i32> {
+        let position = order.to_position(self.span.shift_us);
+        (self.first_position).take_if(|first| position.precedes_step_to(first))?;
+        let oldest = self.earlier_spans.first().unwrap_or(&self.span);
+        let span = Span {
+            generation: oldest.generation - 1,
+            first: Default::default(),
+            last: (order.get_numbers(), order.start_us - position.shift_us),
+            ..*oldest
+        };
+        self.earlier_spans.insert(0, span);
+        Some(span.generation)
+    }
+
     /// A fragment between the known ones of two spans belongs to that with the nearer time.
     fn find_earlier_span(&self, order: &Order) -> Option<Span> {
         let (number, time_us) = (order.get_numbers(), order.start_us - self.span.shift_us);
@@ -448,7 +560,7 @@ impl TrackTimeline {
 }
 
 /// Returns the source of a generation of the run `name`. Every gateway derives the same one.
-pub(crate) fn format_source(name: &str, generation: u32) -> String {
+pub(crate) fn format_source(name: &str, generation: i32) -> String {
     match generation {
         0 => name.into(),
         _ => derive_source_id(name, &generation.to_string()),

@@ -1,6 +1,6 @@
 //! The initialization sections of the runs that have a name in their URL.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use bytes::Bytes;
 use livetier_cmaf::InitSection;
@@ -133,13 +133,25 @@ impl NamedRuns {
         }
     }
 
-    /// Adds the generation and the sections that the origins have, and the run `name` lacks.
-    pub fn restore_run(&mut self, name: &str, status: &SourceStatus, now_us: i64) {
+    /// Adds the generation, the sections and the shifts that the origins have in `source`, and the run
+    /// `name` lacks.
+    pub fn restore_run(
+        &mut self,
+        (name, source): (&str, &str),
+        status: &SourceStatus,
+        now_us: i64,
+    ) {
         let run = self.get_run(name, now_us);
         if !std::mem::replace(&mut run.is_looked_up, true) {
             self.is_changed |= (run.generations).restore_newest(name, &status.derived_sources);
         }
         for (track, status) in &status.tracks {
+            let generations = &mut self.get_run(name, now_us).generations;
+            if let Some(numbering) = status.numbering
+                && source == format_source(name, generations.get_newest())
+            {
+                generations.restore_shift(track, numbering.last.shift_us);
+            }
             if !self.get_run(name, now_us).sections.contains_key(track)
                 && let Some(Ok(init)) = status
                     .section
@@ -172,17 +184,37 @@ impl NamedRuns {
     }
 
     /// Returns the name of the run of which `source` is a generation, and the number of that.
-    pub fn find_generation(&self, source: &str) -> Option<(&str, u32)> {
+    pub fn find_generation(&self, source: &str) -> Option<(&str, i32)> {
         if let Some((name, _)) = self.runs.get_key_value(source) {
             return Some((name, 0));
         }
         let mut runs =
             (self.runs.iter()).filter(|(name, _)| source.starts_with(&format_derived_prefix(name)));
         runs.find_map(|(name, run)| {
-            let mut generations = 1..=run.generations.get_newest();
+            let mut generations = run.generations.list_numbers();
             let generation = generations.rfind(|&number| format_source(name, number) == source)?;
             Some((&**name, generation))
         })
+    }
+
+    /// Handles a fragment of `track` that belongs before or after the generation `source`, as `order` says.
+    /// Returns the new source for the fragments of each affected one.
+    pub fn correct_generation(
+        &mut self,
+        source: &str,
+        track: &str,
+        order: Ordering,
+    ) -> BTreeMap<String, String> {
+        let Some((name, generation)) = self.find_generation(source) else {
+            return BTreeMap::new();
+        };
+        let name = name.to_owned();
+        let run = self.runs.get_mut(&name).expect("it has the generation");
+        self.is_changed = true;
+        let numbers = (run.generations).renumber_generations(track, generation, order as i32);
+        let format_change =
+            |number| [number, number + order as i32].map(|number| format_source(&name, number));
+        BTreeMap::from_iter(numbers.map(|number| format_change(number).into()))
     }
 
     /// Returns the source and the shift of the latest fragment of `track` in the run `name`.

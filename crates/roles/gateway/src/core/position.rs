@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use livetier_cmaf::MAX_OVERLAP_US;
+use livetier_sequencer::sources::EncoderPosition;
 
 use super::{clock::TimeShift, types::Context};
 
@@ -78,7 +79,7 @@ pub(crate) struct Position {
     /// The arrival and the end of the least delayed of the recent fragments.
     reference_us: (i64, i64),
     /// The lowest decode time that the track has had.
-    first_us: i64,
+    pub first_us: i64,
     /// A later fragment has had a lower `mfhd` number.
     pub has_unordered_numbers: bool,
     /// False if it comes from an earlier process, after which any number of requests can be lost.
@@ -94,6 +95,17 @@ impl Order {
 
     pub fn get_numbers(&self) -> Numbers {
         (self.segment_number, self.sequence_number)
+    }
+
+    /// `shift_us` is the track's shift.
+    pub fn to_position(self, shift_us: i64) -> EncoderPosition {
+        EncoderPosition {
+            segment_number: self.segment_number,
+            sequence_number: self.sequence_number,
+            start_us: self.start_us,
+            arrived_at_us: self.arrived_at_us,
+            shift_us,
+        }
     }
 
     pub fn shift_times(self, shift_us: i64) -> Self {

@@ -1,6 +1,6 @@
 //! The encoder runs that have sent media to a stream, and their spooled fragments.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{cmp::Ordering, collections::BTreeMap, ops::Range};
 
 use livetier_cmaf::MAX_FRAGMENT_BYTES;
 use livetier_sequencer::sources::{SourceState, format_derived_prefix};
@@ -9,6 +9,7 @@ use super::{
     clock::TimeShift,
     cutter::{Grid, MIN_FRAGMENT_US, TARGET_MARGIN_US},
     disk::compute_hash,
+    named_runs::NamedRuns,
     spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment, WRITE_DELAY_US},
     track::{Relation, Track},
     types::{CallId, Context},
@@ -197,12 +198,16 @@ impl Sources {
 
     /// Removes the fragments that the origins hold, and those that they can never store in their
     /// source. Returns the number of the former.
-    pub fn remove_stored_fragments(&mut self, context: &Context) -> usize {
+    pub fn remove_stored_fragments(&mut self, runs: &mut NamedRuns, context: &Context) -> usize {
         let (mut stored_count, mut mismatches) = (0, Vec::new());
+        let mut misplaced = None;
         for source in self.sources.values_mut() {
             for (track, uploader) in source.tracks.values_mut() {
                 match uploader.remove_stored_fragments(track, &mut self.spool, context.running_us) {
                     Ok(count) => stored_count += count,
+                    Err(Mismatch::OtherGeneration(order)) => {
+                        misplaced = track.get_head().map(|id| (id, order));
+                    }
                     Err(mismatch) => {
                         let ids = detach_mismatch(track, &self.spool, mismatch);
                         mismatches.push((ids, mismatch, source.deleted_at_us));
@@ -215,7 +220,44 @@ impl Sources {
                 self.resolve_mismatch(id, mismatch, deleted_at_us, context);
             }
         }
+        if let Some((id, order)) = misplaced {
+            self.correct_generation(id, order, runs, &context.settings.gateway);
+            stored_count += self.remove_stored_fragments(runs, context);
+        }
         stored_count
+    }
+
+    /// Moves the fragment `head` to the adjacent generation of its run, in the direction `order`. The
+    /// fragments that the gateway has counted from it follow, unless the origins may have them already.
+    fn correct_generation(
+        &mut self,
+        head: FragmentId,
+        order: Ordering,
+        runs: &mut NamedRuns,
+        gateway: &str,
+    ) {
+        let info = &self.spool.get_fragment(head).info;
+        let mut changes = runs.correct_generation(&info.source, &info.track, order);
+        // The gateway no longer knows the run, or the source is a fork.
+        (changes.entry(info.source.clone()))
+            .or_insert_with(|| derive_source_id(&info.source, gateway));
+        let mut moved_ids = Vec::new();
+        for (old, new) in changes {
+            let tracks = self.sources.get_mut(&old).map(|source| &mut source.tracks);
+            for (track, uploader) in tracks.into_iter().flat_map(BTreeMap::values_mut) {
+                for id in Vec::from_iter(track.list_pending()) {
+                    let fragment = self.spool.find_fragment_mut(id);
+                    let info = &mut fragment.expect("a pending fragment is spooled").info;
+                    if id == head || !uploader.has_sent(info) {
+                        track.forget_fragment(id, info);
+                        (info.source, info.generation_change) = (new.clone(), Some(order));
+                        moved_ids.push(id);
+                    }
+                }
+            }
+        }
+        moved_ids.sort_unstable();
+        (moved_ids.into_iter()).for_each(|id| self.attach_fragment(id, gateway));
     }
 
     /// Removes a fragment that cannot be read.

@@ -4,11 +4,11 @@
 //! [`WRITE_DELAY_US`]. So in normal running the disk adds no latency, and its failure stops nothing.
 //! One file holds all fragments that were waiting for a write, and is removed with the last of them.
 
-use std::{collections::BTreeMap, fmt, io, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, fmt, io, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
-use livetier_sequencer::sources::Fingerprint;
+use livetier_sequencer::sources::{EncoderPosition, Fingerprint};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -86,6 +86,11 @@ pub(crate) struct FragmentInfo {
     pub sequence_number: u32,
     /// From the request's path.
     pub segment_number: Option<u64>,
+    /// What was added to the encoder's decode times, if the run has a name.
+    pub shift_us: Option<i64>,
+    /// The direction in which this process has moved the fragment among its run's generations.
+    #[serde(skip)]
+    pub generation_change: Option<Ordering>,
     /// The end of the fragment that the encoder produced just before this one, if that is known.
     pub previous_end_us: Option<i64>,
     /// The hash of the last sample's [`Fingerprint`].
@@ -382,6 +387,17 @@ impl SpooledFragment {
 }
 
 impl FragmentInfo {
+    /// Returns `None` unless the fragment's run has a name.
+    pub fn find_position(&self) -> Option<EncoderPosition> {
+        Some(EncoderPosition {
+            segment_number: self.segment_number,
+            sequence_number: self.sequence_number,
+            start_us: self.start_us,
+            arrived_at_us: self.arrived_at_us,
+            shift_us: self.shift_us?,
+        })
+    }
+
     pub fn get_last_sample(&self) -> Fingerprint {
         Fingerprint {
             time_us: self.last_sample_us,

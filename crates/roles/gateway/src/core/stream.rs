@@ -181,7 +181,11 @@ impl Stream {
                 let gateway = &self.settings.gateway;
                 (self.old_spool).insert_waiting_parts(&status, &mut self.sources, gateway);
             } else {
-                (self.runs.named).restore_run(&run, &status, self.clock.get_time_us(time));
+                (self.runs.named).restore_run(
+                    (&run, &call.source),
+                    &status,
+                    self.clock.get_time_us(time),
+                );
             }
         }
         self.handle_timeout(time);
@@ -286,7 +290,7 @@ impl Stream {
 
     fn remove_stored_fragments(&mut self, time: Time) {
         let context = create_context(&self.settings, &self.clock, &self.forwarder, time);
-        let stored_count = self.sources.remove_stored_fragments(&context);
+        let stored_count = (self.sources).remove_stored_fragments(&mut self.runs.named, &context);
         if stored_count > 0 {
             self.counts.stored_fragments += stored_count as u64;
             self.monitor.record_progress();

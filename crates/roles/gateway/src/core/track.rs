@@ -60,6 +60,20 @@ pub(crate) enum Relation {
     Conflicts,
 }
 
+impl KnownFragment {
+    /// Returns the most media that the numbers allow between this fragment and `next`, if they show it.
+    pub fn estimate_missing_us(&self, next: &FragmentInfo, segment_us: i64) -> Option<i64> {
+        let fragment_count =
+            (next.sequence_number.checked_sub(self.sequence_number)?).checked_sub(1)?;
+        let segment_count = match self.segment_number.zip(next.segment_number) {
+            Some((own, later)) => u32::try_from(later.checked_sub(own)?.saturating_sub(1)).ok()?,
+            None => 0,
+        };
+        let fragments_us = i64::from(fragment_count).saturating_mul(next.end_us - next.start_us);
+        Some(fragments_us.max(i64::from(segment_count) * segment_us))
+    }
+}
+
 impl Track {
     pub fn classify_fragment(&self, info: &FragmentInfo) -> Relation {
         match self.history.range(..=info.last_sample_us).next_back() {

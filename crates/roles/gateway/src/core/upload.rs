@@ -3,7 +3,7 @@
 //! Every reply has the same effect, whether or not its append was accepted: samples that the
 //! recording holds leave the spool, and the next parts are cut from the first one that it lacks.
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
 
 use bytes::Bytes;
 use livetier_cmaf::Fragment;
@@ -92,6 +92,8 @@ pub(crate) enum Mismatch {
     Expired,
     /// The same, but it has never had them.
     ExpiredHole,
+    /// The timestamps went back between the two. The order is that of the head to the recording.
+    OtherGeneration(Ordering),
 }
 
 /// What is known about a head whose decode times are all in the recording.
@@ -111,6 +113,18 @@ pub(crate) struct Upload {
 impl Uploader {
     pub fn is_calling(&self) -> bool {
         self.call_from_us.is_some()
+    }
+
+    /// Whether the head of `track` has yet to be compared with the recording.
+    pub fn awaits_status(&self, track: &Track) -> bool {
+        track.get_head().is_some() && self.status.is_none() && self.rejection.is_none()
+    }
+
+    /// Whether the recording may have samples of the fragment `info` from this uploader.
+    pub fn has_sent(&self, info: &FragmentInfo) -> bool {
+        (self.sent_parts.iter()).any(|(start_us, last)| {
+            *start_us <= info.last_sample_us && info.start_us <= last.time_us
+        })
     }
 
     /// Returns the recording's end if the track has only had earlier media for longer than a segment.
@@ -149,6 +163,7 @@ impl Uploader {
         while let Some(head) = track.get_head().and_then(|id| spool.find_fragment_mut(id))
             && let Some(status) = self.get_status(head)
         {
+            check_generation(status, &head.info)?;
             let mut holes_us = status.expired_holes_us.iter();
             if holes_us.any(|hole_us| hole_us.contains(&head.info.last_sample_us)) {
                 return Err(Mismatch::ExpiredHole);
@@ -267,6 +282,7 @@ impl Uploader {
         }
         let previous_sample =
             (head.info.previous_sample).filter(|_| follows_hole && start_us == head.info.start_us);
+        let position = head.info.find_position();
         let parts = cut_parts(track, spool, until_us, context);
         let (append, (status, _)) = (&mut upload.append, self.status.as_ref()?);
         let mut byte_count = 0;
@@ -295,6 +311,7 @@ impl Uploader {
         }
         append.parts.first()?;
         (append.previous_end_us, append.previous_sample) = (previous_end_us, previous_sample);
+        append.position = position;
         let recording_end_us = status.ranges.last().map(|range| range.end);
         self.backfill = (recording_end_us.filter(|_| until_us < i64::MAX))
             .map(|end_us| Backfill::record_append(self.backfill, end_us, &context.context));
@@ -342,7 +359,10 @@ fn is_hole_final(
     let waited_us = context.reachable_us - since_us.max(head.info.reachable_at_us);
     // A request that has overtaken another arrives before the missing media was due.
     let is_early = previous.is_some_and(|previous| {
-        context.now_us - previous.arrived_at_us < hole_us.end - hole_us.start
+        // The rest of the hole is a jump of the timestamps.
+        let missing_us = previous.estimate_missing_us(&head.info, context.get_target_duration_us());
+        context.now_us - previous.arrived_at_us
+            < (hole_us.end - hole_us.start).min(missing_us.unwrap_or(i64::MAX))
     });
     waited_us >= context.settings.reorder_timeout_us
         && (waited_us >= MAX_HOLE_WAIT_US
@@ -388,6 +408,19 @@ fn skip_stored_samples(status: &TrackStatus, head: &mut SpooledFragment) -> Resu
     });
     head.pending_from_us = pending_index.map_or(head.info.end_us, |index| media.get_time_us(index));
     Ok(pending_index.is_none())
+}
+
+/// Fails if a step back separates the fragment `info` from the recording. One that fits neither of two
+/// adjacent generations stays in the second that it is tried in.
+fn check_generation(status: &TrackStatus, info: &FragmentInfo) -> Result<(), Mismatch> {
+    let order = (status.numbering.zip(info.find_position()))
+        .map_or(Ordering::Equal, |(numbering, position)| {
+            numbering.compare_position(&position)
+        });
+    match order.is_eq() || info.generation_change == Some(order.reverse()) {
+        true => Ok(()),
+        false => Err(Mismatch::OtherGeneration(order)),
+    }
 }
 
 /// Fails if `head` would continue a stored part that another encoder has produced.

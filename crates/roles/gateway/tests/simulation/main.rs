@@ -1,7 +1,7 @@
 //! One seeded simulation, in virtual time, of encoders and of the real gateway core, sequencer and
 //! planner. `docs/testing.md` lists the properties that it asserts.
 //!
-//! `LIVETIER_SIMULATION_SEEDS=START..END` selects other seeds. A single seed prints its trace.
+//! `LIVETIER_SIMULATION_SEEDS=START..END,SEED` selects other seeds. A single seed prints its trace.
 
 mod encoder;
 mod gateway;
@@ -37,23 +37,19 @@ fn irregular_runs_keep_all_properties() {
 }
 
 #[test]
-#[ignore = "overlaps and steps back beside other faults fail for some seeds: see docs/known-issues.md"]
 fn overlapping_runs_keep_all_properties() {
     run_seeds(FIRST_OVERLAPPING_SEED, true, Scope::All);
 }
 
 #[test]
 fn delayed_request_after_a_gateway_restart_opens_no_source() {
-    for seed in [2_002_918, 2_012_114, 2_023_443] {
-        let violation = run_seed(seed, true, Scope::All, false).err();
-        assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
-    }
+    assert_named_seeds_pass(&[2_002_918, 2_012_114, 2_023_443]);
 }
 
 /// `journal/ingest-simulation.md` gives the cause of each.
 #[test]
 fn seeds_that_have_failed_with_run_names_pass() {
-    for seed in [
+    assert_named_seeds_pass(&[
         10_004_944,
         10_013_103,
         10_045_435,
@@ -71,6 +67,7 @@ fn seeds_that_have_failed_with_run_names_pass() {
         40_020_198,
         60_000_465,
         60_001_628,
+        70_004_298,
         1_000_001_417,
         1_000_002_029,
         1_000_002_450,
@@ -81,26 +78,86 @@ fn seeds_that_have_failed_with_run_names_pass() {
         1_000_010_140,
         1_100_002_976,
         1_100_003_666,
-    ] {
-        let violation = run_seed(seed, true, Scope::All, false).err();
-        assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
-    }
+    ]);
+}
+
+/// The gateway has missed one side of a step of the timestamps, or gets that side late.
+#[test]
+fn media_of_both_sides_of_a_step_is_published_once_and_in_order() {
+    assert_named_seeds_pass(&[
+        1_100_002_802,
+        2_000_000_346,
+        2_000_007_559,
+        2_000_008_328,
+        2_000_009_494,
+        2_000_010_724,
+        2_000_012_409,
+        2_000_012_461,
+        2_000_014_979,
+        2_100_006_422,
+    ]);
 }
 
 #[test]
-#[ignore = "these seeds leave media unpublished, or resume late: see G78 in docs/known-issues.md"]
-fn known_failures_with_run_names_pass() {
-    for seed in [
-        7_008_599,
+fn track_that_starts_or_ends_at_a_step_is_published() {
+    assert_named_seeds_pass(&[
+        1_100_001_080,
+        1_100_007_491,
+        2_000_000_054,
+        2_000_003_353,
+        2_000_005_522,
+        2_100_013_859,
+    ]);
+}
+
+#[test]
+fn standby_of_a_run_with_a_step_is_no_restart() {
+    assert_named_seeds_pass(&[2_000_009_469, 2_000_014_088, 2_100_005_844]);
+}
+
+#[test]
+fn standby_with_more_tracks_takes_over_in_time() {
+    assert_named_seeds_pass(&[
         51_020_087,
         70_002_892,
-        70_004_298,
-        70_015_557,
+        1_000_005_829,
+        1_100_001_061,
+        1_100_004_972,
+        2_000_008_213,
+        2_000_011_334,
+        2_000_011_737,
+        2_000_014_687,
+        2_100_007_461,
+    ]);
+}
+
+#[test]
+fn last_audio_of_a_run_precedes_its_restart() {
+    assert_named_seeds_pass(&[70_015_557, 2_100_003_784]);
+}
+
+#[test]
+fn key_frame_after_an_overlap_starts_a_segment() {
+    assert_named_seeds_pass(&[2_000_010_195, 2_100_004_320]);
+}
+
+#[test]
+#[ignore = "these seeds leave media unpublished, or resume late: see G78 and G84 in docs/known-issues.md"]
+fn known_failures_with_run_names_pass() {
+    assert_named_seeds_pass(&[
+        7_008_599,
         1_100_000_722,
-    ] {
+        2_000_003_538,
+        2_000_004_264,
+        2_100_012_415,
+    ]);
+}
+
+fn assert_named_seeds_pass(seeds: &[u64]) {
+    seeds.par_iter().copied().for_each(|seed| {
         let violation = run_seed(seed, true, Scope::All, false).err();
         assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
-    }
+    });
 }
 
 #[test]
@@ -150,12 +207,13 @@ fn runs_at_a_fixed_url_keep_all_properties() {
 /// The default seeds count from `first_seed`.
 fn run_seeds(first_seed: u64, has_run_names: bool, scope: Scope) {
     let selection = std::env::var(SEEDS_VARIABLE).ok();
-    let seeds = selection
-        .as_deref()
-        .map_or(first_seed..first_seed + DEFAULT_SEED_COUNT, parse_seeds);
-    let is_traced = seeds.end - seeds.start == 1;
-    let results = (seeds.clone().into_par_iter())
-        .map(|seed| (seed, run_seed(seed, has_run_names, scope, is_traced)));
+    let seeds = match &selection {
+        Some(text) => Vec::from_iter(text.split(',').flat_map(parse_seeds)),
+        None => Vec::from_iter(first_seed..first_seed + DEFAULT_SEED_COUNT),
+    };
+    let is_traced = seeds.len() == 1;
+    let results =
+        (seeds.par_iter()).map(|&seed| (seed, run_seed(seed, has_run_names, scope, is_traced)));
 
     let (mut coverage, mut failures) = (Coverage::default(), BTreeMap::<_, Vec<_>>::new());
     for (seed, result) in results.collect::<Vec<_>>() {
@@ -175,15 +233,17 @@ fn run_seeds(first_seed: u64, has_run_names: bool, scope: Scope) {
     }
     for ((kind, topology, has_random_planner), list) in &mut failures {
         list.sort();
-        let simplest = Vec::from_iter(list.iter().take(MAX_LISTED_SEEDS).map(|entry| entry.1));
         println!(
-            "FAILED {kind}, {topology:?}, has_random_planner={has_random_planner}: {} seeds, simplest first {simplest:?}\n    {}",
-            list.len(),
-            list[0].2
+            "FAILED {kind}, {topology:?}, has_random_planner={has_random_planner}: {} seeds, simplest first",
+            list.len()
         );
+        for (_, seed, message) in list.iter().take(MAX_LISTED_SEEDS) {
+            println!("    {seed}: {message}");
+        }
     }
     let failure_count: usize = failures.values().map(Vec::len).sum();
-    println!("{failure_count} of the seeds {seeds:?} failed. The others checked {coverage:?}");
+    let seed_count = seeds.len();
+    println!("{failure_count} of {seed_count} seeds failed. The others checked {coverage:?}");
     if let Some(((kind, ..), list)) = failures.first_key_value() {
         panic!(
             "seed {} breaks property {kind}; set {SEEDS_VARIABLE} to it for a trace",

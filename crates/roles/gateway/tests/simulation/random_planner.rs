@@ -44,6 +44,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
         follows_scene_cuts: random.random(),
         aligns_renditions: msn % 2 == 0,
         ends_split_segments: msn % 3 == 0,
+        tolerates_overlaps: msn % 3 == 0,
     };
     Some(match random.random_range(0..13) {
         0 | 1 => Action::Select {

@@ -3,8 +3,8 @@
 use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, MAX_TRACKS, validate_name};
 
 use super::{
-    AppendRequest, GatewayReport, MAX_APPEND_EVENTS, MAX_APPEND_PARTS, Recording, Source,
-    SourceEvent, SourcePart, StreamSources, TrackAppend, recording::is_in_order,
+    AppendRequest, GatewayReport, MAX_APPEND_EVENTS, MAX_APPEND_PARTS, Numbering, Recording,
+    Source, SourceEvent, SourcePart, StreamSources, TrackAppend, recording::is_in_order,
 };
 use crate::{
     MAX_STREAMS, Rejection, RuleVersion, Sequencer, dates::DATE_RANGE_US, parts::validate_size,
@@ -155,6 +155,11 @@ impl StreamSources {
         if !is_new && rule_version >= RuleVersion::V4 {
             recording.record_codec_change(append);
         }
+        if let Some(position) = append.position
+            && rule_version >= RuleVersion::V4
+        {
+            recording.numbering = Some(Numbering::add_position(recording.numbering, position));
+        }
         if let Some(description) = &append.description {
             recording.description.clone_from(description);
         }
@@ -261,6 +266,14 @@ fn validate_append(append: &TrackAppend) -> Result<(), Rejection> {
         append.events.len(),
         MAX_APPEND_EVENTS,
     )?;
+    if let Some(position) = &append.position {
+        validate_time("position.start_us", position.start_us)?;
+        validate_time("position.arrived_at_us", position.arrived_at_us)?;
+        validate_time(
+            "the magnitude of position.shift_us",
+            position.shift_us.saturating_abs(),
+        )?;
+    }
     append.events.iter().try_for_each(SourceEvent::validate)?;
     append.parts.iter().try_for_each(validate_part)?;
     match (append.parts.array_windows()).find(|[earlier, later]| !is_in_order(earlier, later)) {

@@ -13,6 +13,7 @@ mod continuation;
 mod event_tracks;
 mod events;
 mod keys;
+mod numbering;
 mod packing;
 mod plan;
 mod planner;
@@ -29,6 +30,7 @@ pub use event_tracks::EventUpload;
 pub(crate) use events::PublishedSpan;
 pub use events::{MAX_APPEND_EVENTS, SourceEvent};
 use livetier_timeline::{Checksum, InitId, Record, Stream, StreamDefinition};
+pub use numbering::{EncoderPosition, Numbering};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
 pub use planner::{Backlog, PlannerInput, plan_stream};
 pub use protocol::{

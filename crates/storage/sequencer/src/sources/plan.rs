@@ -161,4 +161,8 @@ pub struct SegmentRules {
     /// [`crate::RuleVersion::V4`].
     #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
     pub ends_split_segments: bool,
+    /// A rendition has not passed a key frame just because its last sample is declared too long. Needs
+    /// [`crate::RuleVersion::V4`].
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub tolerates_overlaps: bool,
 }

@@ -9,7 +9,7 @@ use livetier_encoding::is_default;
 use livetier_timeline::{Checksum, InitId, MediaKey, TrackDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::SourceEvent;
+use super::{EncoderPosition, Numbering, SourceEvent};
 
 /// The largest number of parts in one [`AppendRequest`].
 pub const MAX_APPEND_PARTS: usize = 256;
@@ -25,9 +25,9 @@ pub struct AppendRequest {
     /// The name of the run to which `source` belongs, if it has one and the sender remembers it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub run: Option<String>,
-    /// How often the timestamps of `run` had gone back before `source`.
+    /// Rises by one each time that the timestamps of `run` go back. The first source that is stored has 0.
     #[serde(skip_serializing_if = "is_default")]
-    pub generation: u32,
+    pub generation: i32,
     /// The sender's node name.
     pub gateway: String,
     /// The sender's cluster clock.
@@ -80,6 +80,9 @@ pub struct TrackAppend {
     /// that ends with another sample at that time is not accepted.
     #[serde(skip_serializing_if = "is_default")]
     pub previous_sample: Option<Fingerprint>,
+    /// The fragment with the first sample of `parts`, if its run has a name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<EncoderPosition>,
     /// In decode order.
     pub parts: Vec<SourcePart>,
     /// The `start_us` and the key of the first encrypted part, and of each that has another key.
@@ -220,6 +223,8 @@ pub struct TrackStatus {
     /// The decode times of the latest gaps in the stream's track, while this source is selected. Media
     /// within them is only recorded.
     pub gap_us: Option<Range<i64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub numbering: Option<Numbering>,
 }
 
 /// Returns the start of the identifiers that gateways derive from `source`. It leaves room for a hash.

@@ -276,7 +276,7 @@ impl<'a> Grid<'a> {
                 .parts
                 .get(recording.find_index_after(part.start_us - FRAME_TOLERANCE_US))
             {
-                _ if cursor.last.end_us > part.start_us + FRAME_TOLERANCE_US => return Some(false),
+                _ if self.has_passed(cursor, part) => return Some(false),
                 Some(other)
                     if other.independent
                         && other.start_us <= part.start_us + FRAME_TOLERANCE_US => {}
@@ -285,6 +285,15 @@ impl<'a> Grid<'a> {
             }
         }
         result
+    }
+
+    /// Whether the track of `cursor` has published the time at which `part` starts.
+    fn has_passed(&self, cursor: &Cursor, part: &SourcePart) -> bool {
+        let end_us = match self.publication.rules.tolerates_overlaps {
+            true => cursor.last.last_sample.time_us.midpoint(cursor.last.end_us),
+            false => cursor.last.end_us,
+        };
+        end_us > part.start_us + FRAME_TOLERANCE_US
     }
 
     /// Whether the next segment of `track` may begin without a key frame. A player resets its decoder
@@ -377,7 +386,7 @@ impl<'a> Grid<'a> {
         let has_passed = |(other, cursor): (&TrackId, &Cursor)| {
             self.get_kind(*other) == TrackKind::Video
                 && cursor.is_attached
-                && cursor.last.end_us > part.start_us + FRAME_TOLERANCE_US
+                && self.has_passed(cursor, part)
         };
         part.independent
             && elapsed_us >= min_duration_us.into()

@@ -10,7 +10,7 @@ use livetier_timeline::{InitId, PagedDeque, TrackDefinition, TrackKind};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Fingerprint, SourceEvent, SourcePart, SourceSettings, TrackAppend, TrackStatus,
+    Fingerprint, Numbering, SourceEvent, SourcePart, SourceSettings, TrackAppend, TrackStatus,
     keys::RecordedKeys,
 };
 
@@ -33,7 +33,7 @@ pub struct Source {
     pub(super) run: Option<String>,
     /// See [`super::AppendRequest::generation`].
     #[serde(skip_serializing_if = "livetier_encoding::is_default")]
-    pub(super) generation: u32,
+    pub(super) generation: i32,
     pub settings: SourceSettings,
     pub continues_stream: bool,
     /// The gateways that have appended to it.
@@ -75,6 +75,8 @@ pub struct Recording {
     /// The parts before this decode time have another kind or codec than `description`.
     #[serde(skip_serializing_if = "livetier_encoding::is_default")]
     pub(super) codec_start_us: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) numbering: Option<Numbering>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -307,6 +309,7 @@ impl Recording {
             description: self.description.clone(),
             refusal: None,
             gap_us: None,
+            numbering: self.numbering,
         }
     }
 

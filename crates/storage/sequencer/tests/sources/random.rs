@@ -132,6 +132,7 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
         follows_scene_cuts: random.random(),
         aligns_renditions: msn % 2 == 0,
         ends_split_segments: msn % 3 == 0,
+        tolerates_overlaps: msn % 3 == 0,
     };
     let start = PeriodStart {
         start_us,

@@ -163,7 +163,10 @@ impl Checker<'_> {
         // Only one run is published. If another delivers a track that `run` lacks, that may be the one.
         let list_roles = |other: &Run| {
             let tracks = other.tracks.iter().filter(|track| {
-                (track.samples.last()).is_some_and(|id| self.input.is_publishable(*id))
+                // A gateway may use a section that it has failed to store.
+                track.samples.last().is_some_and(|&id| {
+                    self.input.is_publishable(id) || self.output.recorded_at_us[id].is_some()
+                })
             });
             BTreeSet::from_iter(tracks.map(|track| track.role))
         };

@@ -213,9 +213,11 @@ impl Planner<'_> {
         let max_us = self.stream.definition.max_segment_duration_us() as i64;
         let current_us = limits.segment_duration_us.into();
         let duration_us = measure_segment_duration(source, current_us, Cadence::get_steady_us);
+        let is_v4 = self.inputs.sequencer.rule_version() >= RuleVersion::V4;
         SegmentRules {
             splits_long_segments: get_next_common_msn(self.stream) >= PROVISIONAL_SEGMENT_COUNT,
-            ends_split_segments: self.inputs.sequencer.rule_version() >= RuleVersion::V4,
+            ends_split_segments: is_v4,
+            tolerates_overlaps: is_v4,
             ..create_rules(
                 source,
                 duration_us
@@ -280,6 +282,7 @@ impl Planner<'_> {
             actions.push(Action::SetRules(SegmentRules {
                 splits_long_segments,
                 ends_split_segments: rules.ends_split_segments,
+                tolerates_overlaps: rules.tolerates_overlaps,
                 ..create_rules(source, segment_us)
             }));
         } else if (rules.awaits_video || !rules.follows_scene_cuts)
@@ -371,6 +374,7 @@ fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
         follows_scene_cuts: true,
         aligns_renditions: true,
         ends_split_segments: false,
+        tolerates_overlaps: false,
     }
 }
 

@@ -143,7 +143,7 @@ fn list_aliases(name: &str, description: &TrackDefinition) -> Vec<String> {
     }))
 }
 
-fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+pub(super) fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
     let languages = old.language.as_ref().zip(new.language.as_ref());
     is_same_codec(old, new) && languages.is_none_or(|(old, new)| old == new)
 }

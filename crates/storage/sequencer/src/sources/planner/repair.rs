@@ -79,6 +79,17 @@ impl Planner<'_> {
                     };
                     breaks.push_action(track, action);
                 }
+                // A source that has replaced another can deliver the track later, under another name.
+                None if (grid.publication.cursors.get(&track).zip(mapped)).is_some_and(
+                    |(cursor, (name, _))| cursor.is_attached && cursor.source_track != name,
+                ) =>
+                {
+                    let action = Action::Detach {
+                        track: self.get_track_name(track),
+                        has_discontinuity: false,
+                    };
+                    breaks.push_action(track, action);
+                }
                 None => {
                     let is_resumed = mapped.is_some_and(|(name, _)| {
                         self.resume_track(grid, track, source, name, &mut decision)

@@ -92,7 +92,7 @@ impl<'a> Planner<'a> {
         let sources = self
             .list_recent_sources()
             .filter(|(_, source)| filter(source));
-        let starts = (sources.filter_map(|(id, source)| self.find_source_start(id, source)))
+        let starts = (sources.filter_map(|(id, source)| self.find_source_start(id, source, false)))
             .filter(|start| {
                 let mut others = self.list_recent_sources();
                 !others.any(|(id, other)| {
@@ -103,16 +103,17 @@ impl<'a> Planner<'a> {
                             || other.started_at_us <= start.source.started_at_us)
                         && self.has_more_tracks(other, start.source)
                         && (self.is_key_frame_near(other, self.inputs.max_segment_us)
-                            || self.find_source_start(id, other).is_some())
+                            || self.find_source_start(id, other, false).is_some())
                 })
             });
         let mut start = starts.min_by(compare_starts)?;
         if let Some((grid, source)) = selected
-            && let Some(rest) = self.find_source_start(&grid.publication.source, source)
-            && (Some(rest.arrived_at_us) <= start.source.get_first_arrival_us()
-                || (start.relation == Relation::Restart
-                    && !source.gateways.is_disjoint(&start.source.gateways)
-                    && start.source.is_restart_of(source)))
+            && let has_restarted = (start.relation == Relation::Restart
+                && !source.gateways.is_disjoint(&start.source.gateways)
+                && start.source.is_restart_of(source))
+            && let Some(rest) =
+                self.find_source_start(&grid.publication.source, source, has_restarted)
+            && (has_restarted || Some(rest.arrived_at_us) <= start.source.get_first_arrival_us())
         {
             start = rest;
         }
@@ -255,7 +256,13 @@ impl<'a> Planner<'a> {
         (end_us - date_us > self.inputs.max_segment_us).then_some(end_us.min(DATE_RANGE_US.end - 1))
     }
 
-    fn find_source_start(&self, id: &'a str, source: &'a Source) -> Option<Start<'a>> {
+    /// A source that `has_stopped` gets no further key frame.
+    fn find_source_start(
+        &self,
+        id: &'a str,
+        source: &'a Source,
+        has_stopped: bool,
+    ) -> Option<Start<'a>> {
         let relation = self.find_relation(source);
         // Late requests of a run do not interrupt its successor.
         let is_superseded = self.get_previous_source().is_some_and(|previous| {
@@ -263,7 +270,9 @@ impl<'a> Planner<'a> {
                 && previous.started_at_us > source.started_at_us
                 && previous.is_restart_of(source)
         });
-        if relation == Relation::Standby && is_superseded {
+        let has_stepped_back = (self.recent_sources.values())
+            .any(|later| !later.is_unpublished() && source.has_stepped_back_to(later));
+        if has_stepped_back || (relation == Relation::Standby && is_superseded) {
             return None;
         }
         let publication = (self.state.publication.as_ref()).filter(|old| old.source == id);
@@ -291,7 +300,7 @@ impl<'a> Planner<'a> {
         );
         let (key_frame_us, captured_at_us, _, arrived_at_us) = match video {
             Some(video) => video,
-            None if self.expects_key_frame(source, relation) => return None,
+            None if !has_stopped && self.expects_key_frame(source, relation) => return None,
             None => audio?,
         };
         // At a switch between two running encoders, audio without a picture is not worth a gap.
@@ -314,6 +323,10 @@ impl<'a> Planner<'a> {
         let mut published = self
             .list_recent_sources()
             .filter(|(_, other)| !other.is_unpublished());
+        let is_overlapped = |later: &Source| {
+            (self.recent_sources.values())
+                .any(|earlier| earlier.has_stepped_back_during(later, source))
+        };
         let is_shared = |previous: &Source| !previous.gateways.is_disjoint(&source.gateways);
         if previous.is_some_and(|previous| {
             std::ptr::eq(previous, source) || self.is_interchangeable(previous, source)
@@ -322,7 +335,8 @@ impl<'a> Planner<'a> {
         } else if source.is_unpublished()
             && (source.started_at_us >= self.get_published_at_us(source)
                 || (previous.is_some_and(is_shared)
-                    && published.all(|(_, other)| source.is_restart_of(other))))
+                    && published
+                        .all(|(_, other)| source.is_restart_of(other) && !is_overlapped(other))))
         {
             Relation::Restart
         } else {

@@ -1,10 +1,13 @@
 //! Decides when the selected source is left.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
-use livetier_timeline::TrackKind;
+use livetier_timeline::{TrackDefinition, TrackKind};
 
-use super::{Decision, Planner, Target, map_tracks, timing::STUCK_BACKLOG_US};
+use super::{
+    Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks, mapping::is_same_content,
+    timing::STUCK_BACKLOG_US,
+};
 use crate::sources::{
     Action, Source,
     continuation::{Overlap, find_overlap},
@@ -131,7 +134,8 @@ impl<'a> Planner<'a> {
                 std::ptr::eq(source, successor)
                     || (is_other(source)
                         && source.is_unpublished()
-                        && source.started_at_us < successor.started_at_us
+                        && (source.started_at_us < successor.started_at_us
+                            || source.compare_generations(successor) == Some(Ordering::Less))
                         && !source.gateways.is_disjoint(&successor.gateways))
             })
         };
@@ -168,9 +172,7 @@ impl<'a> Planner<'a> {
         let publication = self.state.publication.as_ref();
         let published_at_us =
             (publication.map(|old| old.published_at_us)).max(selected.get_first_arrival_us());
-        let forwarded_at_us =
-            (selected.get_last_arrival_us()).min(Some(inputs.get_watermark_us(selected)));
-        let is_blocked = forwarded_at_us.unwrap_or(0) - published_at_us.unwrap_or(0)
+        let is_blocked = self.get_forwarded_us(selected) - published_at_us.unwrap_or(0)
             > timeout_us.max(2 * self.stream.definition.target_duration_us() as i64);
         silence_us > timeout_us
             || ((is_slow || is_cut_off || is_blocked) && !inputs.is_reconnecting())
@@ -179,7 +181,10 @@ impl<'a> Planner<'a> {
     /// Whether `other` runs beside `source`, and has every track that `source` still delivers and more, or
     /// both video and audio where `source` lacks one of them.
     pub(super) fn has_more_tracks(&self, other: &Source, source: &Source) -> bool {
-        let is_starting = source.get_first_arrival_us() > Some(self.get_live_since_us(source));
+        // All tracks of a run have begun by its second upload.
+        let starting_us = (self.inputs.get_interval_us(source) * 3 / 4).max(TRACK_DISCOVERY_US);
+        let is_starting =
+            source.get_first_arrival_us() > Some(self.get_forwarded_us(source) - starting_us);
         if !self.inputs.is_running(other)
             || is_starting
             || other.is_restart_of(source)
@@ -190,30 +195,40 @@ impl<'a> Planner<'a> {
         let [more, fewer] = [other, source].map(|source| self.list_live_tracks(source));
         // Without any audio or video, a player freezes. Without one rendition, it takes another.
         let [more_kinds, fewer_kinds] = [&more, &fewer].map(|tracks| {
-            [TrackKind::Video, TrackKind::Audio].map(|kind| tracks.values().any(|&own| own == kind))
+            [TrackKind::Video, TrackKind::Audio]
+                .map(|kind| tracks.values().any(|own| own.kind == kind))
         });
+        // Ladders whose tracks are named by index can put one format into two of the stream's tracks.
+        let mut spares = Vec::from_iter(
+            more.iter()
+                .filter(|(target, _)| !fewer.contains_key(target)),
+        );
+        let has_equivalent = |(target, own): (&Target, &&TrackDefinition)| {
+            let index = spares.iter().position(|(_, spare)| {
+                is_same_content(own, spare)
+                    && (&own.resolution, &own.language) == (&spare.resolution, &spare.language)
+            });
+            more.contains_key(target) || index.map(|index| spares.swap_remove(index)).is_some()
+        };
         (more_kinds == [true; 2] && fewer_kinds != [true; 2])
-            || (more.len() > fewer.len() && fewer.keys().all(|target| more.contains_key(target)))
+            || (more.len() > fewer.len() && fewer.iter().all(has_equivalent))
     }
 
-    /// Returns the time since which a track of `source` must have had a part to count as live.
-    pub(super) fn get_live_since_us(&self, source: &Source) -> i64 {
-        let until_us =
-            (self.inputs.get_watermark_us(source)).min(source.get_last_arrival_us().unwrap_or(0));
-        until_us - self.inputs.get_timeout_us(source, source)
+    /// Returns the latest arrival of `source` before which the log has all its media.
+    fn get_forwarded_us(&self, source: &Source) -> i64 {
+        (self.inputs.get_watermark_us(source)).min(source.get_last_arrival_us().unwrap_or(0))
     }
 
     /// Lists where `source` has delivered a part about as recently as in its other tracks.
-    fn list_live_tracks(&self, source: &Source) -> BTreeMap<Target, TrackKind> {
-        let since_us = self.get_live_since_us(source);
+    fn list_live_tracks<'s>(&self, source: &'s Source) -> BTreeMap<Target, &'s TrackDefinition> {
+        let since_us = self.get_forwarded_us(source) - self.inputs.get_timeout_us(source, source);
         let targets = map_tracks(self.stream, source, None).into_iter();
         let live_targets = targets.filter(|(name, target)| {
             !matches!(target, Target::Refused(_))
                 && (source.tracks[*name].parts.back())
                     .is_some_and(|part| part.arrived_at_us >= since_us)
         });
-        (live_targets.map(|(name, target)| (target, source.tracks[name].description.kind)))
-            .collect()
+        (live_targets.map(|(name, target)| (target, &source.tracks[name].description))).collect()
     }
 }
 

@@ -163,9 +163,16 @@ impl Inputs<'_> {
             .max(steady_us.min(MAX_SEGMENT_US))
     }
 
+    /// The encoder's segments can be longer than the stream's, and it may have uploaded only one yet.
     pub(super) fn is_running(&self, source: &Source) -> bool {
-        source.get_last_arrival_us()
-            >= Some(self.clocks.now_us - self.get_timeout_us(source, source))
+        let bursts_us = source
+            .tracks
+            .values()
+            .filter_map(Recording::measure_burst_us);
+        let burst_us = bursts_us.max().unwrap_or(0).min(2 * self.max_segment_us);
+        let timeout_us =
+            self.get_interval_us(source).max(burst_us) + source.get_takeover_delay_us();
+        source.get_last_arrival_us() >= Some(self.clocks.now_us - timeout_us)
     }
 
     /// Returns how long `source` may be silent before `successor` replaces it.
@@ -186,9 +193,39 @@ impl Source {
     }
 
     /// Orders two sources of one named run, which no arrival time needs to show.
-    fn compare_generations(&self, other: &Self) -> Option<Ordering> {
+    pub(super) fn compare_generations(&self, other: &Self) -> Option<Ordering> {
         Some(self.generation.cmp(&other.generation))
             .filter(|order| order.is_ne() && self.run.is_some() && self.run == other.run)
+    }
+
+    /// Whether this source has only late requests from before the step back with which `later` begins.
+    pub(super) fn has_stepped_back_to(&self, later: &Self) -> bool {
+        self.compare_generations(later) == Some(Ordering::Less)
+            && self.find_paced_arrival_us() <= later.get_first_arrival_us()
+    }
+
+    /// Whether the first request of `later`, after a step back, has followed this source's last at the pace
+    /// of its media, and so shows that the encoder was still running after `other` had begun.
+    pub(super) fn has_stepped_back_during(&self, later: &Self, other: &Self) -> bool {
+        let find_paced_us = |(name, recording): (&String, &Recording)| {
+            let (last, first) = (
+                self.tracks.get(name)?.parts.back()?,
+                recording.parts.front()?,
+            );
+            let expected_us = recording.estimate_start_capture(0);
+            ((expected_us - last.arrived_at_us).abs() <= CLOCK_TOLERANCE_US)
+                .then_some(first.arrived_at_us)
+        };
+        self.compare_generations(later) == Some(Ordering::Less)
+            && other.compare_generations(later).is_none()
+            && later.tracks.iter().filter_map(find_paced_us).max()
+                > Some(other.estimate_first_capture().max(other.started_at_us) + CLOCK_TOLERANCE_US)
+    }
+
+    fn estimate_first_capture(&self) -> i64 {
+        let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
+        let times_us = recordings.map(|track| track.estimate_capture(0, MAX_SEARCHED_PARTS));
+        times_us.min().unwrap_or(0)
     }
 
     /// Orders two runs of one gateway by the majority of their first requests, their first parts and their last parts,
@@ -300,11 +337,7 @@ impl Source {
         if let Some(order) = self.compare_generations(previous) {
             return order.is_gt();
         }
-        let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
-        let captured_at_us = recordings
-            .map(|track| track.estimate_capture(0, MAX_SEARCHED_PARTS))
-            .min()
-            .unwrap_or(0);
+        let captured_at_us = self.estimate_first_capture();
         // An encoder can begin with a burst, so only steady arrivals show that its first request was late.
         let is_steady = Some(self.started_at_us) < previous.get_last_arrival_us()
             && self.measure_steady_delay().is_some();
@@ -319,7 +352,7 @@ impl Source {
             .max();
         let steady_at_us = (previous.measure_steady_delay().zip(end_us))
             .map(|(delay_us, end_us)| delay_us + end_us);
-        let steady_at_us = steady_at_us.or_else(|| previous.find_paced_arrival_us());
+        let steady_at_us = steady_at_us.max(previous.find_paced_arrival_us());
         // The requests that were steady may have expired.
         let expired = (previous.tracks.values()).filter_map(|track| track.get_predecessor(0));
         let steady_at_us = steady_at_us.or(expired.map(|part| part.arrived_at_us).max());
@@ -337,6 +370,14 @@ impl Source {
 }
 
 impl Recording {
+    /// Returns the duration of the parts that have arrived together with the newest.
+    fn measure_burst_us(&self) -> Option<i64> {
+        let newest = self.parts.back()?;
+        let parts = (self.parts.iter().rev().take(MAX_BURST_PARTS))
+            .take_while(|part| newest.arrived_at_us - part.arrived_at_us <= CLOCK_TOLERANCE_US);
+        Some(parts.map(|part| part.duration_us()).sum())
+    }
+
     /// Estimates when the first sample of the part at `index` would have arrived without any delay.
     pub(super) fn estimate_start_capture(&self, index: usize) -> i64 {
         self.estimate_capture(index, ESTIMATION_PART_COUNT)

@@ -99,6 +99,33 @@ fn track_that_returns_from_a_dropout_with_other_timestamps_is_in_sync() {
 }
 
 #[test]
+fn jump_forward_stops_the_stream_only_while_a_request_is_missing() {
+    for (lost_track, limit_ms) in [(None, 1000), (Some(AUDIO), 3000), (Some(VIDEO), 3000)] {
+        let mut chunks = plan_steps(&[(BOTH, 6, 600_000)]);
+        chunks.retain(|chunk| (Some(chunk.track), chunk.segment) != (lost_track, 6));
+        let mut fixture = start_gateway(NAMED);
+        send_chunks_with(&mut fixture, NAMED, &chunks, |_, _| {});
+        let entries = fixture.history.timelines.values().flatten();
+        let mut times_us = Vec::from_iter(entries.map(|entry| entry.time_us));
+        times_us.sort_unstable();
+        let pauses_ms = times_us.array_windows().map(|[a, b]| (b - a) / 1000);
+        let pause_ms = pauses_ms.max().unwrap();
+        assert!(pause_ms < limit_ms, "{pause_ms} ms without {lost_track:?}");
+    }
+}
+
+#[test]
+fn track_that_starts_at_a_step_back_is_published() {
+    let mut chunks = plan_steps(&[(BOTH, 4, -500_000)]);
+    chunks.retain(|chunk| chunk.track == AUDIO || chunk.segment >= 4);
+    let video = chunks.iter_mut().filter(|chunk| chunk.track == VIDEO);
+    for (chunk, number) in video.zip(1..) {
+        chunk.header.sequence_number = number;
+    }
+    assert_published(&chunks, &send_chunks(NAMED, &chunks));
+}
+
+#[test]
 fn dropout_in_a_backlog_is_no_step() {
     let mut chunks = plan_steps(&[]);
     chunks.retain(|chunk| chunk.track == VIDEO || !(3..9).contains(&chunk.segment));
@@ -165,7 +192,7 @@ fn looped_clip_is_published_in_each_pass() {
 #[test]
 fn wrapped_time_and_shift_survive_a_restart() {
     let wrap_us = (1 << 32) * SECOND_US / VIDEO_TIMESCALE / 1000 * 1000;
-    for (has_disk, offset_ms) in [(true, -30_000), (false, 0)] {
+    for (has_disk, offset_ms) in [(true, -30_000), (false, 0), (false, -30_000)] {
         let mut chunks = plan_steps(&[(&[AUDIO], 3, offset_ms)]);
         for chunk in &mut chunks {
             chunk.shift_time(wrap_us - 1004 * SECOND_US);
