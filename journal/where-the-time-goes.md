@@ -9,6 +9,12 @@ table. `cargo run --release -p livetier-checker --example phase_times RESULTS` p
 publisher's record and the players' histories. The machines are AMD EPYC VMs on shared hosts. Their network is a tunnel,
 which one user-space thread on each machine carries.
 
+## A tenth at 0.4.0
+
+**The question that needs many machines.** The edge now counts a proxy's viewers and admits by its slowest recent speed, and the event's
+players share connections as a proxy's do. Does an edge that gets 25,000 more players within a second keep its own, and refuse nobody while
+the load fits? Where does a part's time go after the changes? One machine of 32 cores carries a sixth of this load, and has no link that fills.
+
 ## The whole event at a8889b15
 
 3,000,000 players, 256 machines and 1,796 vCPUs: 8 for each origin, shield and edge, and 6 for each of 124 fleet machines.
