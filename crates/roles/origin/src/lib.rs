@@ -13,6 +13,7 @@ mod log;
 mod metrics;
 mod parts;
 mod peers;
+mod phases;
 mod planner;
 mod rewind;
 mod rewind_budget;

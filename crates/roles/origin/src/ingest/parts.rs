@@ -24,6 +24,7 @@ use crate::{
     Origin,
     log::{Operation, Proposal},
     parts::{CommitError, StagedParts, is_disk_full},
+    phases::trace_phase,
 };
 
 #[derive(Deserialize)]
@@ -82,11 +83,13 @@ pub(super) async fn put_init(mut request: IngestRequest) -> IngestResult {
 }
 
 pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
+    let head_time = Instant::now();
     request.authorize_publisher().await?;
     let path: PartPath = request.parse_path().await?;
     let query = request.parse_query()?;
     let bytes = request.read_body(MAX_PART_BYTES as usize).await?;
     let (origin, start) = (&request.origin, Instant::now());
+    trace_phase("receive the body", bytes.len(), head_time);
     if bytes.is_empty() {
         return Err(IngestError::from_invalid_input(
             "the body of a part must not be empty",
@@ -109,6 +112,7 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
         .metrics
         .acknowledgement_seconds
         .observe(start.elapsed().as_secs_f64());
+    trace_phase("whole request", entries[0].bytes.len(), head_time);
     let path = &entries[0].path;
     let incarnations = read_incarnations(Some(key.epoch), path).unwrap_or(earlier_incarnations);
     let name = MediaName::for_part(&incarnations, key.index);

@@ -25,7 +25,7 @@ use super::{
     proposals::{PendingProposals, Reply},
     snapshots::{LogLimits, StoredSnapshot, store_snapshot},
 };
-use crate::{Origin, parts::PartReference, peers::is_upgrade_due};
+use crate::{Origin, parts::PartReference, peers::is_upgrade_due, phases::trace_phase};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(100);
@@ -422,8 +422,12 @@ impl Driver {
         }
         if let Some(write) = self.replica.take_write() {
             let (origin, disk) = (origin.clone(), self.disk.clone());
-            self.write_task
-                .spawn(async move { origin.run_blocking(move |_| disk.write_log(&write)).await });
+            let start = Instant::now();
+            self.write_task.spawn(async move {
+                let result = origin.run_blocking(move |_| disk.write_log(&write)).await;
+                trace_phase("sync the log", 0, start);
+                result
+            });
         }
         let is_snapshot_due = status.snapshot_source.is_some()
             || status.uncompacted_bytes > self.max_log_bytes

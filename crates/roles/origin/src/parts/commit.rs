@@ -10,12 +10,13 @@ use livetier_consensus::{Envelope, ReplicaId};
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_timeline::Checksum;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{StagedParts, is_disk_full};
 use crate::{
     Origin,
     log::{MAX_QUORUM_TIMEOUT, PendingCommit, Proposal},
+    phases::trace_phase,
 };
 
 /// A proposal whose sender has synced the parts that it names.
@@ -41,7 +42,7 @@ impl Origin {
         staged: &StagedParts,
         proposal: Proposal,
     ) -> Result<Result<Outcome, Rejection>, CommitError> {
-        let status = self.log.get_status();
+        let (status, start) = (self.log.get_status(), Instant::now());
         let commit = match status.leader.filter(|id| status.is_distant[id.index()]) {
             Some(leader) => Box::pin(self.write_and_delegate(staged, proposal, leader)).await?,
             None => {
@@ -50,8 +51,11 @@ impl Origin {
                 self.log.submit_proposal(proposal).await
             }
         };
+        trace_phase("store two copies", staged.count_bytes(), start);
+        let start = Instant::now();
         let result = self.log.run_with_quorum_timeout(commit.wait_for_result());
         let result = result.await.ok_or(CommitError::NoQuorum)?;
+        trace_phase("commit after two copies", staged.count_bytes(), start);
         // A peer may have lost the copy that it confirmed, and refilled its disk before this commit.
         if result.is_ok() && self.log.get_status().peer_start_count != status.peer_start_count {
             let write = self.write_to_quorum(staged);

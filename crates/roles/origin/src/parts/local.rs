@@ -10,9 +10,12 @@ use bytes::Bytes;
 use livetier_store::Store;
 use livetier_timeline::Checksum;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
-use crate::{Origin, peers::Urgency};
+use crate::{Origin, peers::Urgency, phases::trace_phase};
 
 const CACHE_BYTES: usize = 32 << 20;
 const MAX_CACHED_PARTS: usize = 16_384;
@@ -87,15 +90,16 @@ impl Origin {
         bodies: Vec<Bytes>,
         pinned_until_ms: u64,
     ) -> StagedParts {
-        let is_small = bodies.iter().map(Bytes::len).sum::<usize>() <= INLINE_HASH_BYTES;
+        let (byte_count, start) = (bodies.iter().map(Bytes::len).sum(), Instant::now());
         let parts = bodies
             .into_iter()
             .map(|bytes| (Checksum::compute(&bytes), bytes));
-        let parts: Arc<[_]> = if is_small {
+        let parts: Arc<[_]> = if byte_count <= INLINE_HASH_BYTES {
             parts.collect()
         } else {
             self.run_blocking(|_| parts.collect()).await
         };
+        trace_phase("hash", byte_count, start);
         let mut is_repeated = true;
         for (checksum, bytes) in parts.iter() {
             is_repeated &= !self.parts.cache.lock().insert_part(*checksum, bytes);
@@ -130,11 +134,13 @@ impl Origin {
         staged: StagedParts,
         permit: WritePermit,
     ) -> io::Result<()> {
+        let start = Instant::now();
         self.run_blocking(move |origin| {
             let _permit = permit;
             origin.parts.pin_parts(&staged);
             origin.record_write(origin.parts.store.put_all(&staged.parts))?;
             origin.parts.mark_synced(&staged);
+            trace_phase("sync one copy", staged.count_bytes(), start);
             Ok(())
         })
         .await

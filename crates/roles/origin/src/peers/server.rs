@@ -21,7 +21,10 @@ use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_node::Role;
 use livetier_timeline::{Checksum, MAX_PART_BYTES};
 use serde::Deserialize;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::Instant,
+};
 use tokio_util::{codec::LengthDelimitedCodec, io::StreamReader};
 
 use super::{
@@ -33,6 +36,7 @@ use super::{
 use crate::{
     Origin,
     parts::{StagedParts, is_disk_full},
+    phases::trace_phase,
 };
 
 const MAX_STREAMS: u32 = 4096;
@@ -196,7 +200,9 @@ async fn put_parts(
             "the parts in the body are corrupt".into(),
         )
     };
+    let start = Instant::now();
     let (checksums, bodies) = body.await.map_err(|_| create_error())?;
+    trace_phase("receive a copy", bodies.iter().map(Bytes::len).sum(), start);
     let staged = origin.stage_parts(bodies, query.pinned_until_ms).await;
     if staged
         .parts
