@@ -120,7 +120,7 @@ async def run_publisher(
 async def run_programs(options: argparse.Namespace) -> None:
     run_s = STARTUP_S + len(ORIGINS) * (options.duration + PAUSE_S) + PAUSE_S
     members = [options.member] if options.member else [*ORIGINS, PUBLISHER]
-    for index, program in enumerate(options.programs * options.runs):
+    for index, program in enumerate(map(Path.absolute, options.programs * options.runs)):
         start = options.start_at + index * run_s
         output = options.output / f"{index:02}-{program.name}"
         output.mkdir(parents=True)
