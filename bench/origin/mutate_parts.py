@@ -85,7 +85,13 @@ MUTATIONS = [
         "",
     ),
     Mutation(
-        "no fsync of their directory",
+        "no fsync of the log",
+        "storage/consensus/src/disk/log_file.rs",
+        "file.sync_data()?;",
+        "",
+    ),
+    Mutation(
+        "no fsync of the part files' directory",
         "storage/store/src/writer.rs",
         "File::open(&store.directory)?.sync_all()?;",
         "",

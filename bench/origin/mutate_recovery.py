@@ -141,6 +141,12 @@ FILE_MUTATIONS = [
         "std::mem::take(&mut encoded).is_empty()",
     ),
     Mutation(
+        "append to an earlier copy of the log",
+        "storage/consensus/src/disk/log_file.rs",
+        "suffix == *expected && ",
+        "",
+    ),
+    Mutation(
         "keep only the latest snapshot",
         "storage/consensus/src/disk/retention.rs",
         "earlier.index < added.index",

@@ -128,7 +128,7 @@ pub(crate) enum LogRecord {
 /// Dropping records that were synced is safe: the result is an old disk, which recovery handles.
 pub(crate) fn decode_log(mut encoded: &[u8]) -> (u64, Log) {
     let decoded = decode_records(&mut encoded);
-    if !encoded.is_empty() {
+    if !is_padding(encoded) {
         tracing::warn!(
             dropped_bytes = encoded.len(),
             "the log has a torn or corrupt record"
@@ -137,14 +137,21 @@ pub(crate) fn decode_log(mut encoded: &[u8]) -> (u64, Log) {
     decoded
 }
 
-/// Whether `stored` has the term, the quorum index and all entries of `replacement`, and nothing after them.
-pub(crate) fn is_log_equivalent(mut stored: &[u8], replacement: &[u8]) -> bool {
-    let (term, log) = decode_records(&mut stored);
+/// Returns `stored` without its padding, if it has the term, the quorum index and all entries of
+/// `replacement`, and nothing after them.
+pub(crate) fn find_equivalent_frames<'a>(stored: &'a [u8], replacement: &[u8]) -> Option<&'a [u8]> {
+    let mut remainder = stored;
+    let (term, log) = decode_records(&mut remainder);
     let (expected_term, expected_log) = decode_log(replacement);
-    stored.is_empty()
+    let is_equivalent = is_padding(remainder)
         && (term, log.last()) == (expected_term, expected_log.last())
         && log.base() <= expected_log.base()
-        && log.quorum_index() >= expected_log.quorum_index()
+        && log.quorum_index() >= expected_log.quorum_index();
+    is_equivalent.then_some(&stored[..stored.len() - remainder.len()])
+}
+
+fn is_padding(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
 }
 
 /// Advances `input` past the records that it accepts.

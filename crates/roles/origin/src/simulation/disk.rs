@@ -169,10 +169,20 @@ impl Inode {
         bytes
     }
 
+    /// Returns where the unsynced part of `bytes` begins, unless it overwrites more than a padding of zeros.
+    fn find_appended_offset(&self, bytes: &[u8]) -> Option<usize> {
+        if bytes.starts_with(&self.synced_bytes) {
+            return Some(self.synced_bytes.len());
+        }
+        let offset = (bytes.iter().zip(&self.synced_bytes)).position(|(new, old)| new != old)?;
+        (self.synced_bytes[offset..].iter().all(|&byte| byte == 0)).then_some(offset)
+    }
+
     /// As on Linux, a failed fsync discards the unsynced bytes, and the next one succeeds.
     fn sync_bytes(&mut self, is_failing: bool) {
-        let (bytes, offset) = (self.read_bytes(), self.synced_bytes.len());
+        let bytes = self.read_bytes();
         if is_failing {
+            let offset = (self.find_appended_offset(&bytes)).unwrap_or(self.synced_bytes.len());
             let zeros = vec![0; bytes.len().saturating_sub(offset)];
             self.file.write_all_at(&zeros, offset as u64).unwrap();
         } else {
@@ -183,12 +193,7 @@ impl Inode {
     /// Keeps a prefix of the unsynced bytes, sometimes with a hole at its start.
     fn tear_unsynced_bytes(&self, random: &mut StdRng) -> Vec<u8> {
         let mut bytes = self.read_bytes();
-        let is_appended = bytes.starts_with(&self.synced_bytes);
-        let start = if is_appended {
-            self.synced_bytes.len()
-        } else {
-            0
-        };
+        let start = self.find_appended_offset(&bytes).unwrap_or(0);
         let offset = random.random_range(start..=bytes.len());
         match random.random_range(0..4) {
             0 => bytes.truncate(start),

@@ -1,5 +1,6 @@
 //! The files of one replica.
 
+mod log_file;
 mod retention;
 mod scrub;
 
@@ -16,13 +17,11 @@ use livetier_encoding::{decode_frame, encode_frame};
 use livetier_upgrade::files::convert_file;
 use parking_lot::Mutex;
 use retention::RetainedSnapshots;
-use rustix::fs::FallocateFlags;
 pub use scrub::StoredFile;
 use serde::Serialize;
 
 use crate::{
     LogId, LogWrite, Snapshot,
-    format::is_log_equivalent,
     page_files::{FileNumber, PageCatalog, PageManifest},
 };
 
@@ -35,9 +34,6 @@ const SNAPSHOT: &str = "snapshot";
 const PAGES_PREFIX: &str = "pages-";
 const COMMIT: &str = "commit";
 const EXCLUSIONS: &str = "exclusions";
-/// When another program fills the disk, the log still has room for this much: about 20 minutes of
-/// ticks, and the deletion that frees space.
-const MIN_PREALLOCATED_BYTES: u64 = 128 << 10;
 
 /// The directory of one replica. Its reads and writes block on the disk.
 #[derive(Debug)]
@@ -45,8 +41,11 @@ pub struct Disk {
     path: PathBuf,
     /// Holds the lock that keeps a second process out.
     directory: File,
-    /// What this process last read or wrote. `None` if it is unknown, or there is no such file.
+    /// What this process last wrote, without the padding. `None` if it is unknown.
     log_stamp: Mutex<Option<FileStamp>>,
+    /// The bytes that end at the length of `log_stamp`.
+    log_suffix: Mutex<Vec<u8>>,
+    /// What this process last read or wrote. `None` if it is unknown, or there is no such file.
     snapshot_stamp: Mutex<Option<FileStamp>>,
     /// Those of the snapshot's page files. Each write of the log checks the first, and moves it back.
     page_stamps: Mutex<VecDeque<(FileNumber, FileStamp)>>,
@@ -95,6 +94,7 @@ impl Disk {
             path: path.into(),
             directory,
             log_stamp: Mutex::default(),
+            log_suffix: Mutex::default(),
             snapshot_stamp: Mutex::default(),
             page_stamps: Mutex::default(),
             pages: Mutex::default(),
@@ -155,10 +155,7 @@ impl Disk {
     pub fn write_log(&self, write: &LogWrite) -> io::Result<()> {
         match write {
             LogWrite::Append(bytes) => self.append_to_log(bytes)?,
-            LogWrite::Replace(bytes) => match self.replace_file(LOG, &self.log_stamp, bytes) {
-                Err(error) if is_out_of_space(&error) && self.reuse_log(bytes)? => {}
-                result => result?,
-            },
+            LogWrite::Replace(bytes) => self.replace_log(bytes)?,
         }
         let expected = self.snapshot_stamp.lock();
         if expected.is_some() && self.read_stamp(SNAPSHOT)? != *expected {
@@ -284,36 +281,6 @@ impl Disk {
         }
     }
 
-    fn append_to_log(&self, bytes: &[u8]) -> io::Result<()> {
-        let mut expected = self.log_stamp.lock();
-        let path = self.get_path(LOG);
-        let file = File::options().append(true).open(path)?;
-        if let Some(stamp) = &mut *expected {
-            stamp.length += bytes.len() as u64;
-            // The log works without these blocks, on a file system that is full or cannot allocate.
-            let _ = preallocate_blocks(&file, stamp.length);
-        }
-        write_synced(&file, bytes)?;
-        if expected.is_none() || self.read_stamp(LOG)? != *expected {
-            return Err(create_modification_error(LOG));
-        }
-        Ok(())
-    }
-
-    /// Makes the present file durable without new blocks, if it is equivalent to `replacement`, as it
-    /// is after a restart. It is written again, because a failed fsync leaves its pages marked clean.
-    fn reuse_log(&self, replacement: &[u8]) -> io::Result<bool> {
-        let stored = ignore_absence(fs::read(self.get_path(LOG)))?;
-        let Some(stored) = stored.filter(|stored| is_log_equivalent(stored, replacement)) else {
-            return Ok(false);
-        };
-        let file = File::options().write(true).open(self.get_path(LOG))?;
-        write_synced(&file, &stored)?;
-        self.sync_directory()?;
-        *self.log_stamp.lock() = Some(file.metadata()?.into());
-        Ok(true)
-    }
-
     fn get_path(&self, stem: &str) -> PathBuf {
         self.path.join(format_name(stem, VERSIONS[0]))
     }
@@ -382,19 +349,6 @@ impl From<Metadata> for FileStamp {
             length: metadata.len(),
         }
     }
-}
-
-/// Keeps between one and two times [`MIN_PREALLOCATED_BYTES`] allocated after `length`.
-fn preallocate_blocks(file: &File, length: u64) -> io::Result<()> {
-    if file.metadata()?.blocks() * 512 < length + MIN_PREALLOCATED_BYTES {
-        rustix::fs::fallocate(
-            file,
-            FallocateFlags::KEEP_SIZE,
-            length,
-            2 * MIN_PREALLOCATED_BYTES,
-        )?;
-    }
-    Ok(())
 }
 
 fn format_page_stem(number: FileNumber) -> String {
@@ -688,8 +642,8 @@ mod tests {
         disk.write_log(&LogWrite::Replace(b"base".into())).unwrap();
         disk.write_log(&LogWrite::Append(b"entry".into())).unwrap();
         let metadata = fs::metadata(directory.path().join("log.v3")).unwrap();
-        assert!(metadata.blocks() * 512 > MIN_PREALLOCATED_BYTES);
-        assert_eq!(disk.read_log().unwrap(), b"baseentry");
+        assert!(metadata.blocks() * 512 > log_file::MIN_PREALLOCATED_BYTES);
+        assert_eq!(disk.read_log().unwrap(), b"baseentry\0\0");
     }
 
     #[test]
@@ -718,6 +672,8 @@ mod tests {
         for (stored, is_kept) in [
             (encode_log(2, 2, 5), true),
             (encode_log(2, 1, 5), true),
+            ([encode_log(2, 2, 5), vec![0; 100]].concat(), true),
+            ([encode_log(2, 2, 5), vec![0; 100], vec![1]].concat(), false),
             (encode_log(2, 3, 5), false),
             (encode_log(1, 2, 5), false),
             (encode_log(2, 2, 4), false),
@@ -733,7 +689,10 @@ mod tests {
             assert_eq!(result.is_ok(), is_kept, "{result:?}");
             if is_kept {
                 disk.write_log(&LogWrite::Append(b"next".into())).unwrap();
-                assert_eq!(disk.read_log().unwrap(), [stored, b"next".into()].concat());
+                let log = disk.read_log().unwrap();
+                let frames = stored.strip_suffix(&[0; 100]).unwrap_or(&stored);
+                let padding = log.strip_prefix(&[frames, b"next"].concat()[..]).unwrap();
+                assert!(padding.iter().all(|&byte| byte == 0));
             }
         }
     }
