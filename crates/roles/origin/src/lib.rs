@@ -161,14 +161,22 @@ impl Origin {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let (origin, (sender, receiver)) = (self.clone(), oneshot::channel());
-        self.host
-            .spawn_job(Box::new(move || _ = sender.send(work(&origin))));
-        match receiver.await {
+        match self.spawn_blocking(work).await {
             Ok(value) => value,
             // The runtime is shutting down, and will drop this future.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Like [`Self::run_blocking`], but starts `work` at once.
+    fn spawn_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (origin, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.host
+            .spawn_job(Box::new(move || _ = sender.send(work(&origin))));
+        receiver
     }
 
     fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 10] {

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::{FutureExt, future::Fuse};
 use livetier_consensus::{
     Disk, Envelope, HEARTBEAT_INTERVAL, LogId, Phase, Replica, ReplicaId, ReplicaStatus,
 };
@@ -64,8 +65,9 @@ pub(crate) struct Driver {
     reads: VecDeque<(u64, oneshot::Sender<()>)>,
     /// The identifier and the start of the latest periodic read.
     barrier: (u64, Instant),
-    /// Holds at most one task, as do the next two.
-    write_task: JoinSet<io::Result<()>>,
+    /// The result of the write in progress. A task between it and the driver would add two thread switches.
+    write_result: Fuse<oneshot::Receiver<io::Result<()>>>,
+    /// Holds at most one task, as does the next.
     snapshot_task: JoinSet<Option<StoredSnapshot>>,
     commit_task: JoinSet<io::Result<()>>,
     /// The entry in the commit file, and when that file was last synced.
@@ -102,7 +104,7 @@ impl Driver {
             limits,
             proposals: PendingProposals::default(),
             reads: VecDeque::new(),
-            write_task: JoinSet::new(),
+            write_result: Fuse::terminated(),
             snapshot_task: JoinSet::new(),
             commit_task: JoinSet::new(),
             leader_seen_at: now,
@@ -143,7 +145,7 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                Some(result) = self.write_task.join_next() => self.finish_write(result?),
+                Ok(result) = &mut self.write_result => self.finish_write(result),
                 Some(stored) = self.snapshot_task.join_next() => self.adopt_snapshot(origin, stored?),
                 _ = timer.tick() => self.handle_timer(origin),
                 _ = self.inputs.recv_many(&mut inputs, INPUT_QUEUE_LENGTH) => {}
@@ -421,13 +423,11 @@ impl Driver {
             origin.peers.get_peer(next_hop).send_message(&envelope);
         }
         if let Some(write) = self.replica.take_write() {
-            let (origin, disk) = (origin.clone(), self.disk.clone());
-            let start = Instant::now();
-            self.write_task.spawn(async move {
-                let result = origin.run_blocking(move |_| disk.write_log(&write)).await;
-                trace_phase("sync the log", 0, start);
-                result
-            });
+            let (disk, start) = (self.disk.clone(), Instant::now());
+            let write_log = move |_: &Origin| {
+                (disk.write_log(&write)).inspect(|()| trace_phase("sync the log", 0, start))
+            };
+            self.write_result = origin.spawn_blocking(write_log).fuse();
         }
         let is_snapshot_due = status.snapshot_source.is_some()
             || status.uncompacted_bytes > self.max_log_bytes
