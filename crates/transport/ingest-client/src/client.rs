@@ -1,6 +1,7 @@
 //! The ingest API over three origins, any of which may fail.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -11,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use http_body_util::BodyExt;
-use livetier_node::Config;
+use livetier_node::{Config, Role};
 use livetier_sequencer::{
     sources::{AppendRequest, EventUpload, SourceStatus},
     text::{TextSection, TextUpload},
@@ -37,6 +38,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const EPOCH_HEADER: &str = "livetier-epoch";
+const LEADER_HEADER: &str = "livetier-leader";
 const REVISION_HEADER: &str = "livetier-revision";
 
 /// A client of the ingest API. Clones share their connections.
@@ -69,6 +71,8 @@ pub enum IngestError {
 struct Endpoints {
     http: HttpClient,
     origins: Vec<String>,
+    /// The index in `origins` of each origin that the configuration has with that URL.
+    indices_by_name: BTreeMap<String, usize>,
     generation: Mutex<GenerationFence>,
 }
 
@@ -106,9 +110,18 @@ impl Endpoints {
         anyhow::ensure!(!origins.is_empty(), "no origin has an ingest listener");
         let http = build_http_client(config)?;
         let origins = origins.iter().map(|url| url.trim_end_matches('/').into());
+        let origins: Vec<String> = origins.collect();
+        let indices_by_name = config.nodes_with_role(Role::Origin).filter_map(|node| {
+            let url = node.https_url()?;
+            Some((
+                node.name.clone(),
+                origins.iter().position(|origin| *origin == url)?,
+            ))
+        });
         Ok(Self {
             http,
-            origins: origins.collect(),
+            indices_by_name: indices_by_name.collect(),
+            origins,
             generation: Mutex::default(),
         })
     }
@@ -383,9 +396,8 @@ impl IngestClient {
                 Ok(reply) => {
                     let history = &mut self.shared.history.lock();
                     history.record_reply(origin, Instant::now());
-                    if first_origin != Some(origin) {
-                        history.preferred = origin;
-                    }
+                    let origins = (first_origin.unwrap_or(origin), origin);
+                    history.update_preferred_origin(origins, reply.near_leader, Instant::now());
                     if !request.is_history {
                         history.record_latency(latency);
                     }
@@ -424,7 +436,10 @@ impl IngestClient {
         let shared = self.shared.clone();
         tokio::spawn(async move {
             let latencies = probes.await;
-            shared.history.lock().record_probes(latencies);
+            shared
+                .history
+                .lock()
+                .record_probes(latencies, Instant::now());
         });
     }
 
@@ -517,11 +532,14 @@ impl IngestClient {
         }
         let location = response.headers().get(header::LOCATION);
         let location = location.and_then(|value| Some(value.to_str().ok()?.into()));
+        let near_leader = parse_header::<String>(response.headers(), LEADER_HEADER)
+            .and_then(|name| endpoints.indices_by_name.get(&name).copied());
         attempt.reply_us = Some(get_unix_time_us());
         attempt.status = Some(status.as_u16());
         let reply = Reply {
             status,
             location,
+            near_leader,
             body: (timeout_at(deadline, response.into_body().collect()).await??).to_bytes(),
         };
         attempt.locations = reply.list_locations();

@@ -47,7 +47,8 @@ pub struct Request {
 pub struct Reply {
     pub status: StatusCode,
     pub location: Option<String>,
-
+    /// The index of the origin that the reply names as a leader in the same site.
+    pub near_leader: Option<usize>,
     pub body: Bytes,
 }
 

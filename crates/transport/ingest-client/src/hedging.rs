@@ -20,12 +20,17 @@ const MIN_BURST_REPLIES: u64 = 32;
 /// Beyond this many attempts in progress at the preferred origin, the other near origins share the
 /// requests. The origin that receives a part does nearly three times the work of its peers.
 const MAX_UNSHARED_ATTEMPTS: usize = 64;
+/// A leader that another origin has overtaken is not preferred for this long. Trying one that this
+/// client cannot reach costs a hedge delay.
+const OVERTAKEN_LEADER_BACKOFF: Duration = Duration::from_secs(60);
 
 /// What earlier requests have shown about the origins.
 #[derive(Debug)]
 pub(crate) struct OriginHistory {
-    /// The origin that has most recently overtaken another one.
-    pub preferred: usize,
+    /// The origin that has most recently overtaken another one, or the leader of its site.
+    preferred: usize,
+    /// When each origin was last overtaken.
+    overtaken_times: BTreeMap<usize, Instant>,
     latencies: [Duration; LATENCY_SAMPLE_COUNT],
     next_probe_time: Option<Instant>,
     probes: ProbeHistory,
@@ -66,6 +71,7 @@ impl OriginHistory {
     pub fn new() -> Self {
         Self {
             preferred: 0,
+            overtaken_times: BTreeMap::new(),
             latencies: [Duration::ZERO; LATENCY_SAMPLE_COUNT],
             next_probe_time: None,
             probes: ProbeHistory::default(),
@@ -134,6 +140,25 @@ impl OriginHistory {
             .insert(origin, (self.count_replies(origin) + 1, now));
     }
 
+    /// Takes the final reply of `origin` to a request that went to `first_origin` first.
+    pub fn update_preferred_origin(
+        &mut self,
+        (first_origin, origin): (usize, usize),
+        near_leader: Option<usize>,
+        now: Instant,
+    ) {
+        if origin != first_origin {
+            self.overtaken_times.insert(first_origin, now);
+            self.preferred = origin;
+        }
+        if let Some(leader) = near_leader.filter(|_| origin == self.preferred)
+            && (self.overtaken_times.get(&leader))
+                .is_none_or(|&time| now >= time + OVERTAKEN_LEADER_BACKOFF)
+        {
+            self.preferred = leader;
+        }
+    }
+
     /// Postpones the attempt that is due while the first one waits in a burst that its origin keeps
     /// answering. Returns whether it has.
     fn postpone_hedge(&self, schedule: &mut HedgeSchedule, now: Instant) -> bool {
@@ -177,9 +202,11 @@ impl OriginHistory {
     }
 
     /// Takes each origin's latency in one round of probes, and prefers a faster origin if there is one.
-    pub fn record_probes(&mut self, latencies: Vec<Option<Duration>>) {
+    pub fn record_probes(&mut self, latencies: Vec<Option<Duration>>, now: Instant) {
         self.probes.record_round(latencies);
-        self.preferred = (self.probes.find_faster_origin(self.preferred)).unwrap_or(self.preferred);
+        if let Some(origin) = self.probes.find_faster_origin(self.preferred) {
+            self.update_preferred_origin((self.preferred, origin), None, now);
+        }
     }
 
     fn get_median_latency(&self) -> Duration {
@@ -266,6 +293,27 @@ mod tests {
     }
 
     #[test]
+    fn near_leader_is_preferred_unless_it_was_overtaken_recently() {
+        let (mut history, start) = (OriginHistory::new(), Instant::now());
+        for (time_s, origins, near_leader, expected) in [
+            (0, (0, 0), None, 0),
+            // A request of a shared burst says nothing about the site of the preferred origin.
+            (0, (1, 1), Some(2), 0),
+            (0, (0, 0), Some(2), 2),
+            // The client cannot reach the leader.
+            (1, (2, 0), Some(2), 0),
+            (60, (0, 0), Some(2), 0),
+            (61, (0, 0), Some(2), 2),
+            // The leader has failed, and another has been elected.
+            (62, (2, 0), Some(1), 1),
+        ] {
+            let now = start + Duration::from_secs(time_s);
+            history.update_preferred_origin(origins, near_leader, now);
+            assert_eq!(history.create_schedule(3, now).start_attempt(now), expected);
+        }
+    }
+
+    #[test]
     fn failure_moves_on_at_once_until_all_origins_have_failed() {
         let now = Instant::now();
         let mut schedule = OriginHistory::new().create_schedule(3, now);
@@ -315,6 +363,7 @@ mod tests {
                 latencies_ms
                     .map(|time_ms| time_ms.map(Duration::from_millis))
                     .into(),
+                now,
             );
             for _ in 0..request_count {
                 let mut schedule = history.create_schedule(3, now);

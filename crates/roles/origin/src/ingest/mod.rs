@@ -28,12 +28,14 @@ use axum::{
 };
 use body::UploadBudget;
 use error::ErrorMessage;
-use http::{Method, StatusCode, Uri};
+use http::{HeaderValue, Method, StatusCode, Uri};
 use livetier_node::build_error_response;
 pub use recovery::{FORCE_RECOVERY_PATH, RUNNING_ORIGINS_HEADER};
 use request::REVISION_HEADER;
 
 use crate::Origin;
+
+const LEADER_HEADER: &str = "livetier-leader";
 
 #[derive(Clone)]
 struct IngestState {
@@ -140,6 +142,15 @@ async fn reject_method(method: Method, uri: Uri) -> Response {
     )
 }
 
+/// Returns the name of the leader if it is another origin of this site. An upload to it saves the round
+/// trip of the proposal. A distant leader gets a delegated proposal, which saves the same.
+fn find_near_leader(origin: &Origin) -> Option<HeaderValue> {
+    let status = origin.log.get_status();
+    let leader = status.leader.filter(|&id| id != origin.peers.local_id)?;
+    let is_near = status.is_reachable[leader.index()] && !status.is_distant[leader.index()];
+    HeaderValue::from_str(is_near.then(|| origin.peers.get_name(leader))?).ok()
+}
+
 async fn record_response(
     State(origin): State<Arc<Origin>>,
     request: Request,
@@ -152,6 +163,11 @@ async fn record_response(
     response
         .headers_mut()
         .insert(REVISION_HEADER, revision.into());
+    if response.status().is_success()
+        && let Some(name) = find_near_leader(&origin)
+    {
+        response.headers_mut().insert(LEADER_HEADER, name);
+    }
     origin.metrics.record_response(response.status());
     if let Some(ErrorMessage(message)) = response.extensions_mut().remove()
         && is_from_encoder

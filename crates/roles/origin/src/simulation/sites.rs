@@ -124,6 +124,30 @@ fn upload_is_acknowledged_after_two_round_trips() {
 }
 
 #[test]
+fn reply_names_the_leader_only_if_it_is_another_origin_of_the_site() {
+    Sites::run_test(async |sites| {
+        let cluster = &sites.cluster;
+        for (site_delays_ms, expected) in [(SITE_DELAYS_MS, false), ([0; 3], true)] {
+            *cluster.network.site_delays_ms.lock() = site_delays_ms;
+            sleep(Duration::from_secs(3)).await;
+            ensure!(cluster.find_leader() == Some(LEADER));
+            for index in [RECEIVER, LEADER, THIRD] {
+                let server = cluster.network.find_server(index).unwrap();
+                let request = Request::get(format!("/v1/streams/{STREAM}"))
+                    .header(AUTHORIZATION, format!("Bearer {}", cluster.ingest_token))
+                    .body(Body::empty())?;
+                let response = server.ingest.oneshot(request).await?;
+                let name = response.headers().get("livetier-leader");
+                let expected_name = (expected && index != LEADER).then_some("origin-2");
+                ensure!(response.status() == StatusCode::OK);
+                ensure!(name.map(|name| name.to_str().unwrap()) == expected_name);
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn stalled_transfer_to_the_leader_is_replaced_by_the_third_copy() {
     Sites::run_test(async |mut sites| {
         sites.cut_writes_to(&[LEADER]);
