@@ -79,6 +79,17 @@ impl Planner<'_> {
                     };
                     breaks.push_action(track, action);
                 }
+                // A source that has replaced another can deliver the track later, under another name.
+                None if (grid.publication.cursors.get(&track).zip(mapped)).is_some_and(
+                    |(cursor, (name, _))| cursor.is_attached && cursor.source_track != name,
+                ) =>
+                {
+                    let action = Action::Detach {
+                        track: self.get_track_name(track),
+                        has_discontinuity: false,
+                    };
+                    breaks.push_action(track, action);
+                }
                 None => {
                     let is_resumed = mapped.is_some_and(|(name, _)| {
                         self.resume_track(grid, track, source, name, &mut decision)
@@ -369,11 +380,15 @@ impl Planner<'_> {
             return;
         }
         let name = self.get_track_name(track);
+        let limit_msn = limit_msn.min(self.stream.find_substitute_limit(track, |other| {
+            (grid.publication.cursors.get(&other)).is_some_and(|cursor| cursor.is_attached)
+        }));
         let action = match is_attached {
             true => Action::Detach {
                 track: name,
                 has_discontinuity: false,
             },
+            false if limit_msn <= next_msn => return,
             false => Action::InsertGaps {
                 track: name,
                 next_msn: limit_msn,
