@@ -8,8 +8,8 @@ On separate machines:  acknowledgements.py prepare PROGRAM DIRECTORY --hosts HOS
 Then:                  acknowledgements.py report OUTPUT...
 
 The load is that of bench/event: a thin stream and one of real size, with 7 tracks each, in phase. In each
-run it goes to each origin in turn, so a third of it goes to the leader. Separate machines need a copy of
-DIRECTORY and the same command, and do not talk to each other. With --trace, the report has the phases.
+run, a publisher begins at each origin in turn, so a third of them begin at the leader. Separate machines need
+a copy of DIRECTORY and the same command, and do not talk to each other. With --trace, the report has the phases.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import asyncio
 import gzip
 import json
 import os
+import shutil
 import statistics
 import subprocess
 import tempfile
@@ -77,7 +78,7 @@ async def run_origin(
         (output / f"{name}.log").open("wb") as log,
     ):
         # The configuration's paths are relative, so each run gets a new data directory.
-        subprocess.run(["cp", "-a", f"{options.directory}/.", directory], check=True)
+        shutil.copytree(options.directory, directory, dirs_exist_ok=True)
         arguments = ["node", f"--config={directory}/livetier.toml", f"--name={name}"]
         process = await asyncio.create_subprocess_exec(
             program, *arguments, stderr=log, env=environment
@@ -120,7 +121,9 @@ async def run_publisher(
 async def run_programs(options: argparse.Namespace) -> None:
     run_s = STARTUP_S + len(ORIGINS) * (options.duration + PAUSE_S) + PAUSE_S
     members = [options.member] if options.member else [*ORIGINS, PUBLISHER]
-    for index, program in enumerate(map(Path.absolute, options.programs * options.runs)):
+    for index, program in enumerate(
+        map(Path.absolute, options.programs * options.runs)
+    ):
         start = options.start_at + index * run_s
         output = options.output / f"{index:02}-{program.name}"
         output.mkdir(parents=True)
@@ -180,11 +183,11 @@ def report_run(name: str, paths: list[Path]) -> None:
     logs = [read_log(path) for path in paths if path.suffix == ".log"]
     leader_log = [event for event in logs[0] if "leader" in event]
     groups: dict[str, list[float]] = {
-        group: [] for group in ["all", *SIZE_SCALES, "to the leader", "to a follower"]
+        group: [] for group in ["all", *SIZE_SCALES, "leader first", "follower first"]
     }
     for part in read_acknowledgements([path for path in paths if path.suffix == ".gz"]):
         is_leader = part.receiver == find_leader(leader_log, part.sent_s)
-        role = "to the leader" if is_leader else "to a follower"
+        role = "leader first" if is_leader else "follower first"
         for group in ("all", part.stream_size, role):
             groups[group].append(part.duration_ms)
     cells = (f"{group} {format_percentiles(times)}" for group, times in groups.items())
