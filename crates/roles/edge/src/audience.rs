@@ -45,7 +45,7 @@ struct Counts {
 #[derive(Default)]
 pub struct ActiveConnections {
     /// By connection identifier.
-    open: HashMap<u64, ActiveConnection>,
+    open: foldhash::HashMap<u64, ActiveConnection>,
     /// Those that closed after a single request, in that order.
     closed: VecDeque<ActiveConnection>,
     next_scan_at: Option<Instant>,

@@ -9,6 +9,7 @@ use mio::net::TcpStream;
 use crate::burst::{BurstSizer, BurstSocket};
 use crate::exchange::MIN_PROGRESS_BYTES;
 use crate::proxy_protocol::ProxyHeader;
+use crate::scheduler::LARGE_WRITE_BYTES;
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
 use crate::socket_progress::SocketProgress;
 use crate::tls::{Alert, Handshake, HandshakeConfigs, KeyState, PeerState, RecordLayer, TlsError};
@@ -150,10 +151,20 @@ impl Connection {
         self.writer.is_blocked
     }
 
-    /// Prefetches the state that is stored outside this structure.
+    /// Prefetches what a turn needs of the state that is stored outside this structure.
     pub fn prefetch_state(&mut self) {
         if let Session::Http2(session) = &mut self.session {
             session.prefetch_state(self.is_readable);
+        }
+        if let Security::Established(record_layer) = &self.security {
+            record_layer.prefetch_keys(self.is_readable);
+        }
+    }
+
+    /// Prefetches only what a response needs until its turn.
+    pub fn prefetch_exchanges(&mut self) {
+        if let Session::Http2(session) = &mut self.session {
+            session.prefetch_state(false);
         }
     }
 
@@ -226,6 +237,11 @@ impl Connection {
             plaintext,
             ..
         } = buffers;
+        if let Session::Http2(session) = &self.session
+            && self.is_readable
+        {
+            session.prefetch_decoder();
+        }
         let start = self.unread_ciphertext.len();
         received[..start].copy_from_slice(&self.unread_ciphertext);
         // Input that was buffered before the end of the stream still counts.
@@ -443,6 +459,15 @@ impl Connection {
                 .write_output(batch, target_length, &mut buffers.context);
         }
         let is_full = batch.len() >= target_length;
+        if burst_bytes == 0
+            && batch.len() as u64 >= LARGE_WRITE_BYTES
+            && matches!(self.session, Session::Http2(_))
+            && self.burst_sizer.has_small_segments()
+        {
+            // A player's next requests arrive in several packets while this write is in transit. After an
+            // idle interval, Linux would acknowledge each by itself. See `journal/request-path.md`.
+            socket2::SockRef::from(&self.socket).set_tcp_quickack(false)?;
+        }
         let mut socket = BurstSocket {
             socket: &mut self.socket,
             sizer: &mut self.burst_sizer,
@@ -509,6 +534,27 @@ mod tests {
 
     use super::*;
     use crate::{ResponseHead, StatusCode};
+
+    #[test]
+    fn large_http2_write_delays_the_next_acknowledgements() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        for (body_bytes, expects_delay) in [(1000, false), (20_000, true)] {
+            let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (socket, _) = listener.accept().unwrap();
+            let mut connection = Connection::new(TcpStream::from_std(socket), false);
+            let mut buffers = Buffers::default();
+            let settings = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+            let request = [0, 0, 3, 1, 5, 0, 0, 0, 1, 0x82, 0x86, 0x84];
+            let input = [http2::PREFACE, &settings, &request].concat();
+            connection.session.receive(&input, &mut buffers.context);
+            let exchange = connection.session.get_exchange_mut(1).unwrap();
+            exchange.start(&ResponseHead::new(StatusCode::OK, [], None));
+            exchange.push_chunk(&bytes::Bytes::from(vec![0; body_bytes]).into());
+            connection.flush(&mut buffers).unwrap();
+            let is_immediate = SockRef::from(&connection.socket).tcp_quickack().unwrap();
+            assert_eq!(!is_immediate, expects_delay, "body_bytes: {body_bytes}");
+        }
+    }
 
     #[test]
     fn reading_from_a_full_socket_counts_as_progress() {

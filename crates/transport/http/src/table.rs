@@ -9,7 +9,7 @@ use slab::Slab;
 
 use crate::connection::Connection;
 use crate::exchange::Exchange;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::SlabPrefetcher;
 use crate::scheduler::{LinkClock, Scheduler};
 use crate::server::WorkerStatus;
 use crate::session::Session;
@@ -28,6 +28,7 @@ pub struct ConnectionTable {
     /// The time at which the current step of the event loop began.
     pub step_time: Instant,
     generation: u64,
+    slot_prefetcher: SlabPrefetcher,
 }
 
 pub struct Slot {
@@ -50,6 +51,7 @@ impl ConnectionTable {
             status,
             step_time: now,
             generation: 0,
+            slot_prefetcher: SlabPrefetcher::default(),
         }
     }
 
@@ -64,6 +66,7 @@ impl ConnectionTable {
             info,
         };
         assert_eq!(self.slots.insert(slot), index);
+        self.slot_prefetcher = SlabPrefetcher::new(&self.slots, index);
         index
     }
 
@@ -88,10 +91,10 @@ impl ConnectionTable {
         });
     }
 
+    /// Prefetches the slot at `index`, and the scheduler's state for it.
     pub fn prefetch_slot(&self, index: usize) {
-        if let Some(slot) = self.slots.get(index) {
-            prefetch_value(slot);
-        }
+        self.slot_prefetcher.prefetch_entry(index);
+        self.scheduler.client_prefetcher.prefetch_entry(index);
     }
 
     /// Returns the exchange of `id` if the handler may still act on it, and schedules a write.
@@ -287,7 +290,7 @@ impl Responder for ConnectionTable {
         }
         for &id in ids {
             if let Some(slot) = self.slots.get_mut(to_slot_index(id)) {
-                slot.connection.prefetch_state();
+                slot.connection.prefetch_exchanges();
             }
         }
     }

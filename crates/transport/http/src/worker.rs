@@ -121,6 +121,9 @@ impl<H: Handler> Worker<H> {
                 .record_sleep(start, self.table.step_time);
         }
         for event in events.iter() {
+            self.table.prefetch_slot(event.token().0);
+        }
+        for event in events.iter() {
             let Token(index) = event.token();
             if let Some(slot) = self.table.slots.get_mut(index)
                 && slot.connection.handle_event(event)
@@ -266,8 +269,10 @@ impl<H: Handler> Worker<H> {
 
     fn serve_turn(&mut self, turn: Turn) {
         let index = turn.index;
+        prefetch_value(&self.handler_states[index]);
         self.table.slots[index].connection.prefetch_state();
-        if let Some(next_index) = self.table.scheduler.peek_next_index() {
+        let next_index = self.table.scheduler.predict_next_index();
+        if let Some(next_index) = next_index {
             prefetch_value(&self.handler_states[next_index]);
             self.table.prefetch_slot(next_index);
         }
@@ -278,6 +283,10 @@ impl<H: Handler> Worker<H> {
         } else {
             self.serve_connection(turn, &mut report)
         };
+        // The next slot has arrived by now, so the state to which it points can follow.
+        if let Some(slot) = next_index.and_then(|next_index| self.table.slots.get_mut(next_index)) {
+            slot.connection.prefetch_state();
+        }
         report.sent_bytes = self.buffers.write.sent_bytes - sent_bytes_before;
         if let Some(state) = &mut self.handler_states[index] {
             self.handler.record_sent_bytes(state, report.sent_bytes);

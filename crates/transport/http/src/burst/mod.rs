@@ -64,6 +64,11 @@ impl BurstSizer {
         }
     }
 
+    /// Whether the path divides a write into many packets, unlike loopback. It is true until the first large write.
+    pub fn has_small_segments(&self) -> bool {
+        self.update_time.is_some()
+    }
+
     fn update_if_due(&mut self, socket: &impl AsFd) {
         let now = Instant::now();
         if self.update_time.take_if(|time| *time <= now).is_some()

@@ -123,6 +123,12 @@ impl Decoder {
 
     pub fn prefetch_entries(&self) {
         for entry in self.entries.iter().take(PREFETCHED_ENTRY_COUNT) {
+            prefetch_value(entry);
+        }
+    }
+
+    pub fn prefetch_values(&self) {
+        for entry in self.entries.iter().take(PREFETCHED_ENTRY_COUNT) {
             prefetch_value(&*entry.value);
         }
     }

@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use super::hpack::CompressionError;
+use crate::prefetch::prefetch_value;
 
 /// Most lowercase letters and digits have codes of 5 or 6 bits, so this width covers their pairs. A
 /// wider table is slower in a running server: see `journal/edge-playlists.md`.
@@ -54,6 +55,11 @@ pub fn decode<'a>(input: &[u8], buffer: &'a mut Vec<u8>) -> Result<&'a [u8], Com
         output[length] = u8::try_from(code.symbol).map_err(|_| CompressionError)?;
         length += 1;
     }
+}
+
+/// Each lookup depends on the previous one, and a large write evicts the table from the cache.
+pub fn prefetch_table() {
+    prefetch_value(&TABLES.pairs);
 }
 
 /// Reads the bits of an input, followed by ones. The address of a refill does not depend on the lookups
@@ -108,10 +114,12 @@ struct Code {
 
 /// The symbols, two at most, whose codes fit entirely in [`LOOKUP_BITS`] bits.
 #[derive(Clone, Copy, Default)]
+#[repr(C, align(4))]
 struct Pair {
-    symbols: [u8; 2],
-    symbol_count: u8,
+    /// It is first, so that the shift for the next lookup need not extract it.
     bit_count: u8,
+    symbol_count: u8,
+    symbols: [u8; 2],
 }
 
 static TABLES: LazyLock<Tables> = LazyLock::new(|| {

@@ -145,6 +145,13 @@ impl Session {
         }
     }
 
+    /// Prefetches what decoding a request needs. It reads the result of [`Session::prefetch_state`],
+    /// and its own cache misses overlap the socket read that follows.
+    pub fn prefetch_decoder(&self) {
+        self.decoder.prefetch_values();
+        huffman::prefetch_table();
+    }
+
     pub fn is_idle(&self) -> bool {
         self.streams.is_empty()
     }

@@ -33,6 +33,7 @@ use self::queues::{Class, KeyedQueue, RunQueues};
 use self::rounds::{StartedRound, Urgency};
 pub use self::turns::{LARGE_WRITE_BYTES, Turn, TurnKind, TurnReport};
 use crate::Seniority;
+use crate::prefetch::SlabPrefetcher;
 
 /// The interval of a connection that no round has released.
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(333);
@@ -69,6 +70,7 @@ pub struct Scheduler {
     /// See [`crate::Responder::had_backlog`].
     pub had_backlog: bool,
     clients: Slab<Client>,
+    pub client_prefetcher: SlabPrefetcher,
     queues: RunQueues,
     /// When each member of `queues` stops waiting in its class, by [`Lane`].
     deadlines: [KeyedQueue; 3],
@@ -190,6 +192,7 @@ impl Scheduler {
             has_spare_server: false,
             had_backlog: false,
             clients: Slab::new(),
+            client_prefetcher: SlabPrefetcher::default(),
             queues: RunQueues::default(),
             deadlines: Default::default(),
             bulk_queue: KeyedQueue::default(),
@@ -211,7 +214,7 @@ impl Scheduler {
     /// and removals would return.
     pub fn add_client(&mut self, is_tls: bool, now: Instant) -> usize {
         self.meter.record_arrival();
-        self.clients.insert(Client {
+        let index = self.clients.insert(Client {
             status: match is_tls {
                 true => Status::AwaitingHello,
                 false => Status::Undecided,
@@ -248,7 +251,9 @@ impl Scheduler {
             bulk_deadline: None,
             is_bulk_due: false,
             usage: 0,
-        })
+        });
+        self.client_prefetcher = SlabPrefetcher::new(&self.clients, index);
+        index
     }
 
     /// See [`crate::Handler::expects_connection`].

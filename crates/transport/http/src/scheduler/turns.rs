@@ -203,6 +203,11 @@ impl Scheduler {
         Some(index)
     }
 
+    /// Like [`Scheduler::peek_next_index`], but also for the input that is read between two rounds.
+    pub fn predict_next_index(&self) -> Option<usize> {
+        (self.peek_next_index()).or_else(|| Some(self.queues.peek_first(Class::Deferred)?.1))
+    }
+
     fn start_turn(&mut self, index: usize, kind: TurnKind, now: Instant) -> Turn {
         let client = &mut self.clients[index];
         let (class, input_deadline) = (client.class, client.input_deadline);

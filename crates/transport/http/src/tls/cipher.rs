@@ -4,6 +4,10 @@ use aws_lc_rs::aead::{self, Aad, Algorithm, LessSafeKey, NONCE_LEN, Nonce, Unbou
 use ring::aead as ring_aead;
 
 use super::TlsError;
+use crate::prefetch::{prefetch_pointees, prefetch_value};
+
+/// The size of AWS-LC's `EVP_AEAD_CTX`, which holds the round keys and the powers of the hash key.
+const AWS_LC_KEY_BYTES: usize = 600;
 
 pub enum Cipher {
     /// Encrypts without a copy.
@@ -28,6 +32,17 @@ impl Cipher {
         } else {
             Self::AwsLc(LessSafeKey::new(UnboundKey::new(algorithm, key)?))
         })
+    }
+
+    /// Prefetches the expanded key, which both libraries keep on the heap.
+    pub fn prefetch_key(&self) {
+        match self {
+            Self::AwsLc(key) => {
+                let algorithm_address = std::ptr::from_ref(key.algorithm()).addr();
+                prefetch_pointees(key, algorithm_address, AWS_LC_KEY_BYTES);
+            }
+            Self::Ring(key) => prefetch_value(&**key),
+        }
     }
 
     /// Appends the ciphertext of `first` and `second`, and then the tag, to `output`.

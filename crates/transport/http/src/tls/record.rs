@@ -114,6 +114,14 @@ impl RecordLayer {
         })
     }
 
+    /// Prefetches the sending key, and the receiving key if the connection `has_input`.
+    pub fn prefetch_keys(&self, has_input: bool) {
+        self.sender.cipher.prefetch_key();
+        if has_input {
+            self.receiver.cipher.prefetch_key();
+        }
+    }
+
     /// Decrypts and removes the complete records at the start of `input`, and appends their
     /// application data to `plaintext`.
     pub fn open_records(
