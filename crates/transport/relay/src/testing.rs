@@ -43,7 +43,8 @@ pub struct ScriptedUpstream {
     fetches: Mutex<Vec<FetchRequest>>,
     probe_mode: watch::Sender<ProbeMode>,
     probed_prefix: Mutex<Option<AppliedPrefix>>,
-    is_history_held: watch::Sender<bool>,
+    /// A request for history is held while its `before_msn` is lower.
+    min_history_msn: watch::Sender<u64>,
     reports_loss: AtomicBool,
     /// Cancelled while the upstream is stopped.
     running: Mutex<CancellationToken>,
@@ -87,7 +88,7 @@ impl ScriptedUpstream {
             fetches: Mutex::default(),
             probed_prefix: Mutex::default(),
             probe_mode: watch::Sender::new(ProbeMode::Answer),
-            is_history_held: watch::Sender::new(false),
+            min_history_msn: watch::Sender::new(0),
             reports_loss: AtomicBool::new(false),
             running: Mutex::default(),
         })
@@ -255,7 +256,12 @@ impl ScriptedUpstream {
 
     /// While set, requests for history get no answer.
     pub fn set_history_held(&self, is_held: bool) {
-        self.is_history_held.send_replace(is_held);
+        self.hold_history_before(if is_held { u64::MAX } else { 0 });
+    }
+
+    /// Requests for a page of history that ends before the segment `msn` get no answer from now on.
+    pub fn hold_history_before(&self, msn: u64) {
+        self.min_history_msn.send_replace(msn);
     }
 
     /// Makes the responses to later fetches report packet loss.
@@ -320,9 +326,9 @@ impl Source for ScriptedUpstream {
         commit
     }
 
-    async fn load_history(&self, _: HistoryRequest) {
-        let mut is_held = self.is_history_held.subscribe();
-        let _ = is_held.wait_for(|is_held| !is_held).await;
+    async fn load_history(&self, request: HistoryRequest) {
+        let mut min_msn = self.min_history_msn.subscribe();
+        let _ = min_msn.wait_for(|&msn| request.before_msn >= msn).await;
     }
 
     async fn fetch_part(
@@ -348,7 +354,7 @@ impl Source for ScriptedUpstream {
                 .map(|(_, part)| part),
         );
         self.fetches.lock().push(FetchRequest {
-            part_count: 1 + following.len() as u8,
+            part_count: 1 + following.len() as u16,
             ..request
         });
         let part = wait_for_record(self, request.key).await?;

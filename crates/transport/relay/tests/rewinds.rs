@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use livetier_relay::{
-    Fill, FillError, Priority, Relay, RelayRole, Requester,
+    Fill, FillError, Priority, Relay, RelayRole, Requester, read_clock,
     testing::{ScriptedUpstream, build_definition, build_relay_options},
 };
 use livetier_timeline::PartKey;
@@ -27,6 +27,39 @@ async fn each_segment_is_one_request() {
         assert_complete(fills).await;
         let expected = Vec::from_iter((0..50).map(|msn| (6 * msn, 6)));
         assert_eq!(fixture.list_requests(), expected, "{role:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_for_a_segment_of_many_parts_follow_each_other() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let upstream = ScriptedUpstream::new();
+        upstream.create_stream("final", build_definition(1));
+        let publish_part =
+            |index| upstream.publish_timed_part("final", "v0", 6666, build_part(index));
+        let first_key = publish_part(0);
+        for index in 1..300 {
+            publish_part(index);
+        }
+        for _ in 0..600 {
+            upstream.publish_next_part("final", "v0", "later".into());
+        }
+        let (relay, _) = Relay::start(build_relay_options(role, std::slice::from_ref(&upstream)));
+        sleep(Duration::from_secs(2)).await;
+        let deadline = Some(read_clock() + Duration::from_millis(850));
+        let fills = relay.get_parts(
+            first_key,
+            300,
+            Priority::Rewind,
+            Requester::Downstream,
+            deadline,
+        );
+        assert_complete(fills).await;
+        let rewinds = (upstream.get_fetches().into_iter())
+            .filter(|request| request.priority == Priority::Rewind);
+        let requests = rewinds.map(|request| (request.key.index, request.timeout_ms.is_some()));
+        let expected = [0, 64, 128, 192, 256].map(|index| (index, index == 0));
+        assert_eq!(Vec::from_iter(requests), expected, "{role:?}");
     }
 }
 
@@ -284,7 +317,7 @@ impl Fixture {
     }
 
     /// Returns the first index and the part count of each answer to a rewind, sorted.
-    fn list_requests(&self) -> Vec<(u64, u8)> {
+    fn list_requests(&self) -> Vec<(u64, u16)> {
         let requests = self
             .upstreams
             .iter()

@@ -29,7 +29,7 @@ use tokio_util::{io::InspectReader, sync::CancellationToken};
 pub use crate::progress::Progress;
 use crate::{
     Feed, FeedMessage, FeedRequest, FetchError, FetchRequest, HistoryRequest, LOSS_HEADER,
-    OVERLOAD_HEADER, PARTS_HEADER, PartHeader, Probe, ProbeAnswer, WireError,
+    MAX_FETCH_PARTS, OVERLOAD_HEADER, PARTS_HEADER, PartHeader, Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, MessageReader, encode_message, read_chunks},
     load::{CompatibleAnswer, CompatibleProbe},
@@ -208,11 +208,12 @@ impl Connection {
             .await
     }
 
-    /// Requests parts. Dropping the future or the response cancels the request.
+    /// Requests up to [`MAX_FETCH_PARTS`] parts. Dropping the future or the response cancels the request.
     pub async fn fetch_part(
         &self,
-        request: FetchRequest,
+        mut request: FetchRequest,
     ) -> Result<Result<PartResponse, FetchError>, WireError> {
+        request.part_count = request.part_count.min(MAX_FETCH_PARTS);
         let response = self
             .send_request(Method::GET, &request.to_string())
             .await?

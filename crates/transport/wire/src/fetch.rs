@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClusterId;
 
-/// The limit of [`FetchRequest::part_count`].
-pub const MAX_FETCH_PARTS: u8 = 64;
+/// The most parts that one request asks for on the wire.
+pub const MAX_FETCH_PARTS: u16 = 64;
 
 /// The order in which requests are served under overload, most important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub struct FetchRequest {
     /// That of the first part.
     pub key: PartKey,
     /// At least 1. The source may answer with fewer parts, and the requester then asks for the rest.
-    pub part_count: u8,
+    pub part_count: u16,
     /// The cluster of the requester's timeline, if that lacks the part's checksum.
     pub cluster: Option<ClusterId>,
     /// The number of leading bytes of the first part that the requester already has.
@@ -120,7 +120,7 @@ impl FetchRequest {
     pub(crate) fn parse_uri(uri: &Uri) -> Option<Self> {
         #[derive(Deserialize)]
         struct Query {
-            count: Option<u8>,
+            count: Option<u16>,
             cluster: Option<ClusterId>,
             offset: u32,
             priority: Priority,

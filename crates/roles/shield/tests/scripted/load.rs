@@ -320,7 +320,7 @@ async fn measure_transfer(
 ) -> Transfer {
     let (sent_at, mut chunks) = (start.elapsed(), Vec::new());
     let mut request = FetchRequest {
-        part_count: PARTS_PER_SEGMENT as u8,
+        part_count: PARTS_PER_SEGMENT as u16,
         ..FetchRequest::new(key, priority)
     };
     while request.part_count > 0 {
@@ -332,7 +332,7 @@ async fn measure_transfer(
             chunks.push((start.elapsed(), chunk.len()));
         }
         request.key.index += response.headers.len() as u64;
-        request.part_count -= response.headers.len() as u8;
+        request.part_count -= response.headers.len() as u16;
     }
     Transfer {
         priority,

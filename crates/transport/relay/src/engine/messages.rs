@@ -53,7 +53,7 @@ pub struct AttemptId {
 
 impl AttemptId {
     /// Returns the attempt that is `part_count` parts later in the same request.
-    pub fn skip_parts(self, part_count: u8) -> Self {
+    pub fn skip_parts(self, part_count: u16) -> Self {
         Self {
             key: PartKey {
                 index: self.key.index + u64::from(part_count),

@@ -2,11 +2,12 @@
 //!
 //! Each part keeps its own fill, job and attempt, so a part that is cached or in flight is never
 //! requested again. Only attempts that start together, at one upstream, share a request.
+//! The driver sends a request for many parts in consecutive pieces, of which only the first has a timeout.
 
 use std::{sync::Arc, time::Instant};
 
 use livetier_timeline::PartKey;
-use livetier_wire::{FetchRequest, MAX_FETCH_PARTS, Priority};
+use livetier_wire::{FetchRequest, Priority};
 use parking_lot::Mutex;
 
 use super::{Action, AttemptId, Environment, UpstreamId};
@@ -59,7 +60,7 @@ impl Environment {
             Action::StartFetch(first, upstream, request)
                 if priority != Priority::Live
                     && request.priority == priority
-                    && request.part_count < MAX_FETCH_PARTS
+                    && request.part_count < u16::MAX
                     && first.skip_parts(request.part_count) == next_attempt =>
             {
                 Some((*upstream, request))
