@@ -43,6 +43,8 @@ pub struct Assembly {
     progress_at: Instant,
     /// See [`PART_START_TIMEOUT`].
     is_waiting_for_parts: bool,
+    /// The file is old, and bytes of its first unverified part have arrived.
+    is_receiving: bool,
     /// The file is at the live edge, so its readers may have waited for it to exist.
     pub is_live: bool,
     /// The file is a closed segment or an old part, so its readers are not at the live edge.
@@ -84,6 +86,7 @@ impl Assembly {
             created_at: now,
             progress_at: now,
             is_waiting_for_parts: false,
+            is_receiving: false,
             is_live: false,
             is_bulk: false,
         }
@@ -177,12 +180,11 @@ impl Assembly {
             }
             self.progress_at = responder.now();
         }
-        self.is_waiting_for_parts = !self.is_live
-            && self
-                .fills
-                .front()
-                .is_some_and(|(fill, _)| fill.get_header().is_none())
-            && responder.now() < self.created_at + PART_START_TIMEOUT;
+        let old_fill = self.fills.front().filter(|_| !self.is_live);
+        let has_started = old_fill.map(|(fill, _)| fill.get_header().is_some());
+        self.is_receiving = has_started == Some(true);
+        self.is_waiting_for_parts =
+            has_started == Some(false) && responder.now() < self.created_at + PART_START_TIMEOUT;
         let mut readers = std::mem::take(&mut self.readers);
         readers.retain_mut(|reader| self.advance_reader(reader, responder));
         self.readers = readers;
@@ -244,12 +246,6 @@ impl Assembly {
 
     /// Sends `reader` what is available, and returns whether it needs more.
     fn advance_reader(&self, reader: &mut Reader, responder: &mut dyn Responder) -> bool {
-        // The relay withholds the last bytes of an unverified part, but a range can end before them.
-        let available = if reader.range.is_some() {
-            self.verified_length
-        } else {
-            self.received_length
-        };
         let unsent = match &mut reader.unsent {
             Some(unsent) => unsent,
             None if self.is_waiting_for_parts => return true,
@@ -261,7 +257,7 @@ impl Assembly {
                         .send_unsatisfiable(length, reader.id, responder);
                     return false;
                 }
-                let Some((head, unsent)) = self.select_response(reader.range, available) else {
+                let Some((head, unsent)) = self.select_response(reader.range) else {
                     return true;
                 };
                 if !self.is_live {
@@ -271,7 +267,9 @@ impl Assembly {
                 reader.unsent.insert(unsent)
             }
         };
-        let end = unsent.end.min(available).max(unsent.start);
+        // The relay withholds the last bytes of an unverified part, but a range can end before them.
+        let sendable_end = unsent.end - u64::from(unsent.end > self.verified_length);
+        let end = sendable_end.min(self.received_length).max(unsent.start);
         self.send_bytes(reader.id, unsent.start..end, responder);
         unsent.start = end;
         if unsent.is_empty() || self.is_complete() {
@@ -281,13 +279,9 @@ impl Assembly {
     }
 
     /// Returns the head and the selected bytes. Returns `None` until the first of those bytes is
-    /// available, so that an early failure can still be answered with 503.
-    fn select_response(
-        &self,
-        range: Option<ByteRange>,
-        available: u64,
-    ) -> Option<(ResponseHead, Range<u64>)> {
-        let headers = self.headers;
+    /// available or the bytes before it are arriving, so that an early failure can still be answered with 503.
+    fn select_response(&self, range: Option<ByteRange>) -> Option<(ResponseHead, Range<u64>)> {
+        let (headers, available) = (self.headers, self.received_length);
         match (range, self.length) {
             (None, _)
             | (
@@ -299,7 +293,7 @@ impl Assembly {
             ) => (available > 0).then(|| (self.full_head.clone(), 0..u64::MAX)),
             (Some(range), Some(length)) => range
                 .resolve(length)
-                .filter(|bytes| available > bytes.start)
+                .filter(|bytes| available > bytes.start || self.is_receiving)
                 .map(|bytes| (headers.create_partial_head(&bytes, self.length), bytes)),
             (
                 Some(ByteRange::From {

@@ -17,6 +17,7 @@ test_both_versions!(
     first_requester_that_leaves_harms_nobody,
     rewind_misses_beyond_the_limit_wait_for_their_turn,
     reader_that_stops_reading_harms_nobody,
+    range_of_a_slow_part_starts_before_the_part_is_verified,
     cut_body_never_ends_cleanly_and_is_not_cached,
     corrupted_body_never_ends_cleanly_and_is_not_cached,
     slow_live_part_streams_to_its_hint_but_is_listed_only_when_complete,
@@ -134,6 +135,24 @@ async fn reader_that_stops_reading_harms_nobody(version: Version) {
     }
 }
 
+async fn range_of_a_slow_part_starts_before_the_part_is_verified(version: Version) {
+    let edge = TestEdge::start(version, HISTORY_PART_COUNT).await;
+    let mut body = SlowBody::new(&edge, 0);
+    let mut responses = Vec::new();
+    let last = PART_LENGTH - 1;
+    for range in [0..=last, 0..=0, last..=last] {
+        let header = format!("bytes={}-{}", range.start(), range.end());
+        let request = edge.build_request("p0.m4s").header("range", header);
+        let response = body.trickle_until(request.send()).await.unwrap();
+        assert_eq!(response.status(), 206, "{range:?}");
+        responses.push((response, range));
+    }
+    body.send_rest();
+    for (response, range) in responses {
+        assert_eq!(response.bytes().await.unwrap(), create_part(0).slice(range));
+    }
+}
+
 async fn cut_body_never_ends_cleanly_and_is_not_cached(version: Version) {
     let (edge, mut body, part) = start_slow_miss(version).await;
     let segment = body
@@ -166,18 +185,13 @@ async fn corrupted_body_never_ends_cleanly_and_is_not_cached(version: Version) {
     let range = edge
         .build_request("p0.m4s")
         .header("range", format!("bytes=0-{corrupted_offset}"));
-    let range = tokio::spawn(send_request(range));
-    body.trickle_until(edge.fetch_text("live.m3u8")).await;
+    let range = body
+        .trickle_until(StartedBody::read_first_chunk(send_request(range)))
+        .await;
     body.send_rest();
-    assert!(
-        part.read_to_end()
-            .await
-            .is_err_and(|error| !error.is_timeout())
-    );
-    assert_eq!(
-        range.await.unwrap().bytes().await.unwrap(),
-        create_part(0).slice(..=corrupted_offset)
-    );
+    for response in [part, range] {
+        assert!((response.read_to_end().await).is_err_and(|error| !error.is_timeout()));
+    }
     assert_eq!(
         edge.fetch_response("p0.m4s").await.bytes().await.unwrap(),
         create_part(0)
