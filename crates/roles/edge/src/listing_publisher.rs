@@ -137,7 +137,9 @@ impl ListingPublisher {
                     self.add_unlisted_part(key.epoch, key.track.into(), key.index, now);
                 }
             }
-            Event::HeldEndAdvanced { epoch, .. } | Event::HistoryLoaded { epoch, .. } => {
+            Event::HeldEndAdvanced { epoch, .. }
+            | Event::HistoryExtended { epoch }
+            | Event::HistoryLoaded { epoch, .. } => {
                 self.active.insert(epoch);
             }
             Event::Confirmed(confirmation) => {

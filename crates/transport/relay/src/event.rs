@@ -28,6 +28,8 @@ pub enum Event {
         track: TrackId,
         end: u64,
     },
+    /// A track for whose history a request waits may have gained some, and still lacks more.
+    HistoryExtended { epoch: Epoch },
     /// The track has no missing history any more.
     HistoryLoaded { epoch: Epoch, track: TrackId },
     /// A probe was answered and its records are applied. `sent_at` never decreases.

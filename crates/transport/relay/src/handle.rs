@@ -7,7 +7,7 @@ use std::{
 };
 
 use livetier_node::NodeContext;
-use livetier_timeline::{Epoch, PartKey};
+use livetier_timeline::{Epoch, PartKey, TrackId};
 use livetier_wire::{Cursor, HistoryRequest, LoadReport, Priority};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -109,6 +109,11 @@ impl Relay {
         self.channels.send_input(Input::StreamRequested(epoch));
     }
 
+    /// Loads the history of `track` before that of others, and reports each page as an event.
+    pub fn request_history(&self, epoch: Epoch, track: TrackId) {
+        (self.channels).send_input(Input::HistoryRequested(epoch, track));
+    }
+
     /// Loads the track of `request` before others, and waits until its page can be served.
     pub async fn wait_for_history(&self, request: HistoryRequest) {
         let HistoryRequest {
@@ -125,8 +130,7 @@ impl Relay {
             if missing.flatten().is_none_or(|msns| msns.end < before_msn) {
                 return;
             }
-            self.channels
-                .send_input(Input::HistoryRequested(epoch, track));
+            self.request_history(epoch, track);
             changed.await;
         }
     }

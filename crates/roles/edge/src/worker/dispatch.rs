@@ -1,7 +1,7 @@
 //! Finds the stream of an admitted request. A request for a stream or a track that this edge does
 //! not know waits for the read barrier, because it may have been created a moment ago.
 
-use std::{task::Poll, time::Instant};
+use std::{rc::Rc, task::Poll, time::Instant};
 
 use livetier_http::{Method, Request, RequestId, Responder};
 use livetier_manifest::{Encoding, MediaFile, MediaName, PlaylistRequest, RaisedLimits, TrackFile};
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     range::ByteRange,
     refusal::Refusal,
-    route::{DocumentKind, PlaylistQuery, Resource, Route, holds_while_stale},
+    route::{DocumentKind, PlaylistQuery, Resource, Route, find_parameter, holds_while_stale},
     rules::{Confirmation, Directive},
 };
 
@@ -316,5 +316,11 @@ fn parse_track_request(
         may_request_probe: !(context.is_thread_saturated
             || (is_periodic_reload && context.is_thread_busy)),
         held_ms: 0,
+        query_token: match target {
+            Target::Playlist { .. } if stream.is_protected => {
+                find_parameter(request.query, "token").map(Rc::from)
+            }
+            _ => None,
+        },
     })
 }

@@ -1,4 +1,4 @@
-//! Has the relay load a stream that exists, but is not in this thread's view.
+//! Has the relay load a stream or a track's history that exists, but is not in this thread's view.
 
 use std::{
     cell::RefCell,
@@ -8,7 +8,7 @@ use std::{
 
 use foldhash::HashSet;
 use livetier_relay::Relay;
-use livetier_timeline::Epoch;
+use livetier_timeline::{Epoch, Timeline, TrackId};
 
 use crate::{
     refusal::Refusal,
@@ -23,6 +23,8 @@ pub struct StreamLoader {
     relay: Relay,
     /// Those since the last timer, so that many waiting requests cause one message to the relay.
     requested_streams: RefCell<HashSet<Epoch>>,
+    /// The same for history.
+    requested_tracks: HashSet<(Epoch, TrackId)>,
 }
 
 impl StreamLoader {
@@ -30,6 +32,7 @@ impl StreamLoader {
         Self {
             relay,
             requested_streams: RefCell::default(),
+            requested_tracks: HashSet::default(),
         }
     }
 
@@ -70,7 +73,20 @@ impl StreamLoader {
         }
     }
 
+    /// Has the relay load the history of `track` first, if any is missing.
+    #[cold]
+    pub fn request_history(&mut self, epoch: Epoch, track: TrackId) {
+        let find_missing =
+            |_, timeline: &Timeline| timeline.get_track(epoch, track)?.get_missing_history();
+        if self.requested_tracks.insert((epoch, track))
+            && self.relay.read_timeline(find_missing).flatten().is_some()
+        {
+            self.relay.request_history(epoch, track);
+        }
+    }
+
     pub fn handle_timer(&mut self) {
+        self.requested_tracks.clear();
         self.requested_streams.get_mut().clear();
     }
 }

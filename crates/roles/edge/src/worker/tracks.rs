@@ -1,6 +1,9 @@
 //! Answers, holds and releases the requests for playlists and media: the hot path.
 
-use std::time::{Duration, Instant};
+use std::{
+    rc::Rc,
+    time::{Duration, Instant},
+};
 
 use livetier_http::{HeaderValue, RequestId, Responder};
 use livetier_manifest::{
@@ -26,7 +29,7 @@ use crate::{
 const PREFETCH_BATCH_LENGTH: usize = 32;
 
 /// A parsed request for a file of a track.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct TrackRequest {
     pub id: RequestId,
     pub arrived_at: Instant,
@@ -36,6 +39,8 @@ pub struct TrackRequest {
     pub may_request_probe: bool,
     /// How long it was held until its media existed.
     pub held_ms: u32,
+    /// The `token` parameter of a protected playlist's query, which a redirect must repeat.
+    pub query_token: Option<Rc<str>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -113,7 +118,8 @@ impl TrackService {
     ) {
         let view = &mut stream.tracks[usize::from(track)];
         view.oldest_arrival = None;
-        let next_waiters = Vec::with_capacity(view.waiters.len());
+        // With a margin, because a full list is searched for cancelled requests.
+        let next_waiters = Vec::with_capacity(view.waiters.len() + view.waiters.len() / 4);
         let mut waiters = std::mem::replace(&mut view.waiters, next_waiters);
         // A playlist that is outdated when it leaves would put its viewer too far behind.
         if responder.had_backlog() {
@@ -122,14 +128,18 @@ impl TrackService {
             let released = view.released.drain(..).filter(is_playlist);
             waiters.extend(released.filter(|request| responder.withdraw_document(request.id)));
         }
-        for (index, &request) in waiters.iter().enumerate() {
+        for (index, request) in waiters.iter().enumerate() {
             if index % PREFETCH_BATCH_LENGTH == 0
                 && let Some(batch) = waiters[index..].first_chunk::<PREFETCH_BATCH_LENGTH>()
             {
                 responder.prefetch_requests(&batch.each_ref().map(|request| request.id));
             }
             let held_ms = (now - request.arrived_at).as_millis() as u32;
-            self.handle_request(stream, TrackRequest { held_ms, ..request }, now, responder);
+            let request = TrackRequest {
+                held_ms,
+                ..request.clone()
+            };
+            self.handle_request(stream, request, now, responder);
         }
         stream.tracks[usize::from(track)].released = waiters;
     }
@@ -291,7 +301,9 @@ impl TrackService {
             Target::Playlist {
                 playlist, limits, ..
             } if limits != stream.listing.raised_limits => {
-                redirect_playlist(stream, playlist.span, "", id, responder);
+                let token = request.query_token.as_ref();
+                let query = token.map_or_else(String::new, |token| format!("token={token}"));
+                redirect_playlist(stream, playlist.span, &query, id, responder);
                 Decision::Serve
             }
             Target::Playlist {
@@ -304,9 +316,12 @@ impl TrackService {
                     response.send(id, responder);
                     Decision::Serve
                 }
-                None => stream
-                    .get_decision_inputs(track, self.confirmation, arrived_at, now)
-                    .wait_for_media(),
+                None => {
+                    self.loader.request_history(stream.listing.epoch, track);
+                    stream
+                        .get_decision_inputs(track, self.confirmation, arrived_at, now)
+                        .wait_for_media()
+                }
             },
             Target::Media { name, range, .. } => match self
                 .media
@@ -319,6 +334,7 @@ impl TrackService {
                 Err(MediaError::NotLoaded | MediaError::Backlogged)
                     if now < request.get_due_time() + MEDIA_START_TIMEOUT =>
                 {
+                    self.loader.request_history(stream.listing.epoch, track);
                     Decision::WaitForProbe
                 }
                 Err(MediaError::NotLoaded | MediaError::Backlogged) => {

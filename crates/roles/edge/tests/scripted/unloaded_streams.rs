@@ -123,3 +123,29 @@ async fn stream_stays_loaded_while_its_growing_segment_is_sent() {
     let (_, response) = playback.edge.poll_response().unwrap();
     assert_eq!(response.body.len(), 6 * create_part(0).len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn live_playlist_of_an_idle_stream_needs_only_the_newest_page_of_history() {
+    let mut playback = Playback::start(false).await;
+    for _ in 0..6 * 1500 {
+        (playback.upstream).publish_next_part(STREAM, "v0", "part".into());
+    }
+    playback.upstream.set_history_held(true);
+    playback.replace_edge();
+    let id = RequestId {
+        connection: 0,
+        stream: 1,
+    };
+    let target = format!("/live/{STREAM}/{}/v0/live-1400.m3u8", playback.epoch);
+    playback.edge.send_request(id, &target, read_clock());
+    for min_history_msn in [u64::MAX, 1400] {
+        assert!(playback.edge.poll_response().is_none());
+        playback.upstream.hold_history_before(min_history_msn);
+        for _ in 0..20 {
+            playback.advance_time(50).await;
+        }
+    }
+    let (_, response) = playback.edge.poll_response().unwrap();
+    let text = String::from_utf8(response.body).unwrap();
+    assert!(text.contains("#EXT-X-MEDIA-SEQUENCE:1400\n"), "{text}");
+}

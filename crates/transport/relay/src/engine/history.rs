@@ -25,7 +25,7 @@ pub(super) struct HistoryLoader {
     is_incomplete: bool,
     is_scan_due: bool,
     pending_pages: BTreeMap<TrackKey, PendingPage>,
-    /// Incomplete tracks whose history a downstream node has requested.
+    /// Incomplete tracks whose history a viewer or a downstream node has requested.
     requested_tracks: BTreeSet<TrackKey>,
     /// Rises after a scan with a failure, because an upstream may lack the history itself.
     upstream_rank: usize,
@@ -67,8 +67,12 @@ impl HistoryLoader {
         self.upstream_rank += usize::from(std::mem::take(&mut self.has_failure));
     }
 
-    pub(super) fn request_track(&mut self, key: TrackKey) {
-        self.is_scan_due |= self.requested_tracks.insert(key);
+    pub(super) fn request_track(&mut self, key: TrackKey, environment: &mut Environment) {
+        if self.requested_tracks.insert(key) {
+            self.is_scan_due = true;
+            // Its earlier pages caused no event.
+            environment.emit_event(Event::HistoryExtended { epoch: key.0 });
+        }
     }
 
     /// The pages of one upstream share a connection, so the progress of one counts for all.
@@ -151,6 +155,8 @@ impl HistoryLoader {
         environment.push_action(Action::CloseHistoryFetches(request));
         if is_loaded {
             environment.emit_event(Event::HistoryLoaded { epoch, track });
+        } else if added_count > 0 && self.requested_tracks.contains(&(epoch, track)) {
+            environment.emit_event(Event::HistoryExtended { epoch });
         }
     }
 

@@ -162,7 +162,9 @@ impl Engine {
                 self.history.apply_page(request, page, environment)
             }
             Input::HistoryProgressed(id) => self.history.record_progress(id, now),
-            Input::HistoryRequested(epoch, track) => self.history.request_track((epoch, track)),
+            Input::HistoryRequested(epoch, track) => {
+                self.history.request_track((epoch, track), environment)
+            }
             Input::ChunkReceived(attempt, header, chunk) => {
                 transfers.handle_chunk(attempt, header, chunk, upstreams, environment)
             }

@@ -184,7 +184,9 @@ impl Checker {
                     }
                 }
             }
-            Event::HistoryLoaded { .. } | Event::StreamReplaced { .. } => {}
+            Event::HistoryExtended { .. }
+            | Event::HistoryLoaded { .. }
+            | Event::StreamReplaced { .. } => {}
         }
     }
 
