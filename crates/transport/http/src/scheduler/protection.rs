@@ -122,10 +122,11 @@ impl Protection {
     }
 
     /// Returns the number of connections that would fill the thread, if the admitted ones have exceeded it
-    /// for longer than the usual delays of a host.
+    /// for longer than the usual delays of a host, and by more than their reserves can absorb.
     pub fn find_lasting_capacity(&self) -> Option<usize> {
         let capacity = self.compute_capacity(LASTING_SAMPLE_COUNT + 1)?;
-        (self.shortage_count >= LASTING_SAMPLE_COUNT).then_some(capacity as usize)
+        (self.shortage_count >= LASTING_SAMPLE_COUNT && self.backlog_s >= MAX_SLOW_BACKLOG_S)
+            .then_some(capacity as usize)
     }
 
     /// Returns the number of connections that would fill the thread at the mean speed of the short window.

@@ -268,6 +268,19 @@ fn slowdown_that_the_reserves_can_absorb_delays_no_part_too_long() {
 }
 
 #[test]
+fn slowdown_that_the_reserves_can_absorb_sends_nobody_to_a_spare_server() {
+    for (capacity_share, speeds) in [(0.86, (16.0..19.0, 0.8)), (0.78, (16.0..16.8, 0.65))] {
+        let setup = Setup {
+            speeds: vec![speeds],
+            duration_s: 24.0,
+            has_spare_server: true,
+            ..create_setup(capacity_share, &[])
+        };
+        check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+    }
+}
+
+#[test]
 fn slight_slowdown_refuses_no_client_that_fits() {
     let setup = Setup {
         speeds: vec![(16.0..30.0, 0.9)],
