@@ -12,6 +12,7 @@ const TCP_CLOSE: u8 = 7;
 /// The kernel's counters of one socket.
 #[derive(Clone, Copy, Default)]
 pub struct SocketProgress {
+    /// Only [`SocketProgress::read_with_queue`] sets it.
     pub written_bytes: u64,
     pub acknowledged_bytes: u64,
     pub retransmitted_bytes: u64,
@@ -37,22 +38,18 @@ impl SocketProgress {
     pub fn read_from(socket: &impl AsFd) -> Option<Self> {
         let descriptor = socket.as_fd().as_raw_fd();
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-        let mut queued_bytes: libc::c_uint = 0;
-        // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of
-        // it. TIOCOUTQ writes one `int`.
-        let (statuses, info) = unsafe {
+        // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it.
+        let (status, info) = unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
             let (level, pointer) = (libc::IPPROTO_TCP, (&raw mut info).cast());
-            let statuses = [
-                libc::getsockopt(descriptor, level, libc::TCP_INFO, pointer, &raw mut length),
-                libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut queued_bytes),
-            ];
-            (statuses, info)
+            let status =
+                libc::getsockopt(descriptor, level, libc::TCP_INFO, pointer, &raw mut length);
+            (status, info)
         };
         let is_complete =
             length as usize > std::mem::offset_of!(libc::tcp_info, tcpi_bytes_retrans);
-        (statuses == [0, 0] && is_complete && info.tcpi_state != TCP_CLOSE).then(|| Self {
-            written_bytes: info.tcpi_bytes_acked + u64::from(queued_bytes),
+        (status == 0 && is_complete && info.tcpi_state != TCP_CLOSE).then(|| Self {
+            written_bytes: 0,
             acknowledged_bytes: info.tcpi_bytes_acked,
             retransmitted_bytes: info.tcpi_bytes_retrans,
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
@@ -63,6 +60,19 @@ impl SocketProgress {
             max_segment_bytes: info.tcpi_snd_mss.into(),
             pacing_rate: info.tcpi_pacing_rate,
             delivery_rate: info.tcpi_delivery_rate,
+        })
+    }
+
+    /// Like [`Self::read_from`], with a second system call for the length of the send queue.
+    #[allow(unsafe_code)]
+    pub fn read_with_queue(socket: &impl AsFd) -> Option<Self> {
+        let progress = Self::read_from(socket)?;
+        let (descriptor, mut queued_bytes) = (socket.as_fd().as_raw_fd(), 0 as libc::c_uint);
+        // SAFETY: TIOCOUTQ writes one `int`.
+        let status = unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut queued_bytes) };
+        (status == 0).then(|| Self {
+            written_bytes: progress.acknowledged_bytes + u64::from(queued_bytes),
+            ..progress
         })
     }
 }
@@ -108,7 +118,7 @@ mod tests {
         let (mut socket, _) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
         let written_bytes: usize = std::iter::from_fn(|| socket.write(&[0; 65_536]).ok()).sum();
-        let progress = SocketProgress::read_from(&socket).unwrap();
+        let progress = SocketProgress::read_with_queue(&socket).unwrap();
         assert!(progress.acknowledged_bytes < progress.written_bytes);
         assert!(progress.written_bytes <= written_bytes as u64);
     }

@@ -78,16 +78,17 @@ impl ConnectionTable {
     /// Offers the scheduler a probe of the `byte_count` bytes that the slot at `index` has just written.
     pub fn probe_write(&mut self, index: usize, byte_count: u64) {
         let slot = &self.slots[index];
-        let read_progress = || SocketProgress::read_from(&slot.connection.socket);
+        let read_progress = || SocketProgress::read_with_queue(&slot.connection.socket);
         (self.scheduler.link).probe_write(slot.id, byte_count, self.step_time, read_progress);
-        let read_transfer_time = || Some(read_progress()?.transfer_time);
+        let read_transfer_time =
+            || Some(SocketProgress::read_from(&slot.connection.socket)?.transfer_time);
         (self.scheduler).measure_transfer(index, self.step_time, read_transfer_time);
     }
 
     pub fn poll_probes(&mut self) {
         self.scheduler.link.poll_probes(self.step_time, |id| {
             let slot = self.slots.get(id as usize % MAX_SLOT_COUNT);
-            SocketProgress::read_from(&slot.filter(|slot| slot.id == id)?.connection.socket)
+            SocketProgress::read_with_queue(&slot.filter(|slot| slot.id == id)?.connection.socket)
         });
     }
 
