@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use livetier_timeline::{
-    DEAD_TRACK_GAP_COUNT, InitId, SegmentHeader, TrackDefinition, TrackId, TrackKind,
+    DEAD_TRACK_GAP_COUNT, InitId, SegmentHeader, TrackDefinition, TrackId, TrackKind, is_dead_at,
 };
 
 use crate::{StreamListing, TrackListing, listing::Entry};
@@ -121,11 +121,51 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
             periods.push(period);
         }
     }
+    let lost_kind = find_lost_kind(stream, &periods);
     match presentation {
-        Presentation::Live | Presentation::LiveWithoutTimeline => trim_periods(&mut periods),
-        Presentation::Replay => join_periods(&mut periods),
+        Presentation::Live | Presentation::LiveWithoutTimeline => {
+            trim_periods(&mut periods);
+            if let Some(kind) = lost_kind {
+                add_empty_runs(&mut periods, kind);
+            }
+        }
+        Presentation::Replay => {
+            // No browser could start in that period.
+            periods.drain(..usize::from(lost_kind.is_some()));
+            join_periods(&mut periods);
+        }
     }
     periods
+}
+
+/// Returns the kind that the first of `periods` lacks because the window or the clip starts in its gaps,
+/// and that a later period has. Shaka would play all periods without that kind.
+fn find_lost_kind(stream: &StreamListing, periods: &[Period]) -> Option<TrackKind> {
+    let (first, later) = periods.split_first()?;
+    let first_msn = first.tracks.iter().map(|run| run.msns.start).min()?;
+    stream.iter_media_tracks().find_map(|(definition, track)| {
+        let (kind, (start, _)) = (definition.kind, track.iter_runs_from(first_msn).next()?);
+        let is_lost = (first.first.msn + 1..=first_msn).contains(&start.msn)
+            && !first.has_kind(kind)
+            && later.iter().any(|period| period.has_kind(kind));
+        is_lost.then_some(kind)
+    })
+}
+
+/// Gives the first of `periods` the tracks of `kind` from the next one that has any, without segments.
+fn add_empty_runs(periods: &mut [Period], kind: TrackKind) {
+    if let [first, later @ ..] = periods
+        && !first.has_kind(kind)
+        && let Some(msn) = first.tracks.iter().map(|run| run.msns.start).min()
+        && let Some(next) = later.iter().find(|period| period.has_kind(kind))
+    {
+        let runs = next.tracks.iter().filter(|run| run.definition.kind == kind);
+        first.tracks.extend(runs.map(|run| TrackRun {
+            msns: msn..msn,
+            ..*run
+        }));
+        first.tracks.sort_by_key(|run| run.id);
+    }
 }
 
 /// Returns the last period of a live stream whose segments have all left the window.
@@ -154,12 +194,11 @@ fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
 /// Whether `period` has only audio or only video, while a track of the other kind has had too few gaps
 /// to be dead. dash.js would never load that kind. See `journal/bugs/v20-dash-js-freezes-on-predicted-gap.md`.
 fn awaits_kind(stream: &StreamListing, period: &Period) -> bool {
-    let has_kind = |kind| period.tracks.iter().any(|run| run.definition.kind == kind);
     let is_young =
         (period.tracks.iter()).all(|run| run.msns.end - period.first.msn <= DEAD_TRACK_GAP_COUNT);
     is_young
         && (stream.iter_media_tracks())
-            .any(|(definition, track)| !has_kind(definition.kind) && !track.is_dead())
+            .any(|(definition, track)| !period.has_kind(definition.kind) && !track.is_dead())
 }
 
 /// Whether a video track can still supply the first video of segment `msn`, whose date would move the
@@ -243,7 +282,35 @@ fn find_period_starts(stream: &StreamListing) -> BTreeMap<u64, SegmentHeader> {
             .into_values()
             .map(|start| (start.msn, start)),
     );
+    let mut previous: Option<SegmentHeader> = None;
+    starts.retain(|_, start| {
+        let is_needed = previous.is_none_or(|previous| {
+            previous.discontinuity_sequence != start.discontinuity_sequence
+                || !is_awaited_return(&tracks, previous.msn..start.msn)
+        });
+        previous = previous.filter(|_| !is_needed).or(Some(*start));
+        is_needed
+    });
     starts
+}
+
+/// Whether a period with the segments `msns` would lack a kind that is not dead, and only that kind begins
+/// a run after them. The period is not listed before that return, so the run can join it.
+fn is_awaited_return(tracks: &[(TrackKind, &TrackListing)], msns: Range<u64>) -> bool {
+    let begins_run = |track: &TrackListing| {
+        (track.iter_runs_from(msns.end).next()).is_some_and(|(start, _)| start.msn == msns.end)
+    };
+    tracks.iter().any(|&(kind, returning)| {
+        !is_dead_at(&returning.period_starts, msns.end - 1)
+            && has_media(returning, msns.end)
+            && msns.end - msns.start < DEAD_TRACK_GAP_COUNT
+            && tracks
+                .iter()
+                .all(|&(other_kind, other)| match other_kind == kind {
+                    true => !msns.clone().any(|msn| has_media(other, msn)),
+                    false => !(begins_run(other) && has_media(other, msns.end)),
+                })
+    })
 }
 
 fn has_media(track: &TrackListing, msn: u64) -> bool {
@@ -361,6 +428,10 @@ impl Period<'_> {
             precedes_seek: false,
             tracks: Vec::new(),
         }
+    }
+
+    fn has_kind(&self, kind: TrackKind) -> bool {
+        self.tracks.iter().any(|run| run.definition.kind == kind)
     }
 
     pub fn end_us(&self) -> i64 {

@@ -616,3 +616,45 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn oldest_period_keeps_its_only_audio_track_when_the_window_starts_in_its_gaps() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 40);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.publish_segments(&["v0"], 6);
+    fixture.insert_gaps("a0", 108);
+    let list_track_counts = |fixture: &mut Fixture| {
+        let periods = list_periods(fixture, false);
+        Vec::from_iter(periods.iter().map(|period| period.representations.len()))
+    };
+    for _ in 0..16 {
+        fixture.publish_segments(&["v0", "a0"], 1);
+        assert_eq!(list_track_counts(&mut fixture), [2, 2]);
+    }
+    let clip = livetier_manifest::Clip::parse(b"clip-105-110").unwrap();
+    let listing = fixture.extend_listing(0).get_clip_listing(clip);
+    let periods = parse_periods(&listing, false).unwrap();
+    assert_eq!(summarize_periods(&periods), ["0-108@0 v0:108+2 a0:108+2"]);
+}
+
+#[test]
+fn kind_that_returns_just_after_the_other_joins_its_period() {
+    for [early, late] in [["a0", "v0"], ["v0", "a0"]] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        fixture.publish_segments(&["v0", "a0"], 2);
+        fixture.publish_segments(&[late], 1);
+        fixture.insert_gaps(early, 103);
+        fixture.publish_segments(&[early], 1);
+        fixture.insert_gaps(late, 104);
+        assert_eq!(list_periods(&mut fixture, true).len(), 1);
+        fixture.publish_segments(&["v0", "a0"], 2);
+        let periods = list_periods(&mut fixture, true);
+        let track_counts = periods.iter().map(|period| period.representations.len());
+        assert_eq!(
+            Vec::from_iter(track_counts),
+            [2, 2],
+            "{:?}",
+            summarize_periods(&periods)
+        );
+    }
+}
