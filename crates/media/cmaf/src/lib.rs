@@ -28,6 +28,7 @@ pub use events::{EventMessage, SCTE35_SCHEME, is_event_section};
 pub use fragment::{Fragment, Sample};
 pub use hevc::convert_hev1_to_hvc1;
 pub use init::{InitSection, MediaFormat};
+pub use random_access::has_leading_pictures;
 pub use reader::{FragmentReader, MAX_OVERLAP_US};
 pub use sample_encryption::FragmentKey;
 pub use scte35::{Splice, SpliceError};

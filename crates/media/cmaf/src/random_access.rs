@@ -34,6 +34,19 @@ pub(crate) fn is_independent(bitstream: Bitstream, sample: &Sample) -> bool {
     is_key_frame.unwrap_or(is_declared_independent(sample.flags))
 }
 
+/// Whether one of `samples`, which are in decode order, is presented before the key frame that precedes
+/// it, as in an open GOP.
+pub fn has_leading_pictures<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> bool {
+    let mut key_time = i64::MIN;
+    samples.into_iter().any(|sample| {
+        let time = (sample.decode_time).saturating_add(sample.composition_offset.into());
+        if sample.is_independent {
+            key_time = time;
+        }
+        time < key_time
+    })
+}
+
 /// Makes the flags agree with `is_independent`, because players start and seek by them.
 pub(crate) fn correct_flags(sample: &mut Sample) {
     let other_flags = sample.flags & !(IS_NON_SYNC | DEPENDS_ON_MASK);

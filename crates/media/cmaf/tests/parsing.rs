@@ -201,3 +201,20 @@ fn wrapped_32_bit_decode_time_is_widened() {
         shift_decode_time(&fragments[1].bytes, 1 << 32).unwrap()
     );
 }
+
+#[test]
+fn only_an_open_gop_has_leading_pictures() {
+    for (file, expected) in [
+        (&include_bytes!("clips/h264.mp4")[..], false),
+        (include_bytes!("clips/h264-open-gop.mp4"), true),
+    ] {
+        let items = Splitter::split_bytes(file).unwrap().into_iter();
+        let mut items = items.map(|(Item::Init(bytes) | Item::Fragment(bytes))| bytes);
+        let init = InitSection::parse(&items.next().unwrap()).unwrap();
+        let samples = items.flat_map(|bytes| Fragment::parse(bytes, &init).unwrap().samples);
+        assert_eq!(
+            livetier_cmaf::has_leading_pictures(&Vec::from_iter(samples)),
+            expected
+        );
+    }
+}

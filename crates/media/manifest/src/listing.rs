@@ -164,13 +164,14 @@ impl StreamListing {
         self.ended_tracks[usize::from(track)]
     }
 
-    /// Whether the stream has recent segments, and each starts with an independent part.
+    /// Whether the stream has recent segments, and each decodes by itself.
     pub(crate) fn has_independent_segments(&self) -> bool {
         let tracks = self.definition.tracks.iter().zip(&self.tracks);
         let flags = tracks.flat_map(|(track, listing)| {
             let msns = listing.find_window(self.definition.live_window_us());
             let first_parts = msns.filter_map(|msn| listing.get_recent_segment(msn)?.parts.first());
-            first_parts.map(|part| part.independent || track.kind == TrackKind::Audio)
+            first_parts
+                .map(|part| (part.independent && !track.open_gop) || track.kind == TrackKind::Audio)
         });
         flags.min() == Some(true)
     }

@@ -72,6 +72,9 @@ pub struct TrackDefinition {
     /// The kinds of `emsg` boxes that the media carries.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inband_events: Vec<InbandEventStream>,
+    /// Frames that precede a key frame in presentation order can depend on the previous segment.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub open_gop: bool,
 }
 
 /// An earlier description of a track. It applies to the runs that begin before segment `end_msn`.

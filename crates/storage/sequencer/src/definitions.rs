@@ -20,6 +20,7 @@ impl StreamEditor<'_> {
         from_msn: Option<u64>,
         writer: &str,
     ) -> Result<Outcome, Rejection> {
+        let description = &self.rule_version.restrict_description(description);
         let current = self.stream().definition.clone();
         if current.tracks.contains(description) {
             return Ok(Outcome::Unchanged);
@@ -183,6 +184,7 @@ pub(crate) fn differs_only_in_measurements(old: &TrackDefinition, new: &TrackDef
         frame_rate: old.frame_rate,
         label: old.label.clone(),
         inband_events: old.inband_events.clone(),
+        open_gop: old.open_gop,
         ..new.clone()
     }
 }

@@ -289,6 +289,13 @@ impl Sequencer {
     ) -> Result<Outcome, Rejection> {
         validate_name("stream name", name)?;
         definition.validate()?;
+        let tracks = definition.tracks.iter();
+        let definition = &StreamDefinition {
+            tracks: Vec::from_iter(
+                tracks.map(|track| self.rule_version.restrict_description(track)),
+            ),
+            ..definition.clone()
+        };
         let has_definition = |stream: &Stream| {
             *stream.definition == *definition
                 || self.streams[&stream.epoch].created_definition.as_deref() == Some(definition)

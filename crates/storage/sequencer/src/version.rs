@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use livetier_timeline::TrackDefinition;
 use serde::{Deserialize, Serialize};
 
 use crate::{Outcome, Sequencer};
@@ -19,6 +20,14 @@ impl RuleVersion {
     /// The version of a snapshot that states none.
     pub(crate) fn get_unstated() -> Self {
         Self::V3
+    }
+
+    /// Returns `description` with the default in each field that these rules lack.
+    pub(crate) fn restrict_description(self, description: &TrackDefinition) -> TrackDefinition {
+        TrackDefinition {
+            open_gop: description.open_gop && self >= Self::V4,
+            ..description.clone()
+        }
     }
 }
 

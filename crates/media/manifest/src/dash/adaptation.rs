@@ -62,10 +62,14 @@ fn write_set_start(
         TrackKind::Audio => ("audio", "audio"),
         TrackKind::Text => ("text", "application"),
     };
+    // Type 3 allows leading pictures that depend on the previous segment.
+    let has_open_gop = run.definition.kind == TrackKind::Video
+        && stream.definition.tracks.iter().any(|track| track.open_gop);
+    let access_point_type = if has_open_gop { 3 } else { 1 };
     append!(
         text,
         "  <AdaptationSet id=\"{}\" contentType=\"{kind}\" mimeType=\"{media_type}/mp4\" \
-         segmentAlignment=\"true\" startWithSAP=\"1\"",
+         segmentAlignment=\"true\" startWithSAP=\"{access_point_type}\"",
         run.id.0
     );
     if let Some(language) = &run.definition.language {

@@ -59,3 +59,18 @@ fn each_pathway_has_its_own_variants_and_audio_group() {
         );
     }
 }
+
+#[test]
+fn open_gop_is_not_declared_independent() {
+    for open_gop in [false, true] {
+        let fields = [serde_json::json!({"open_gop": open_gop})];
+        let mut fixture = Fixture::with_track_fields(&["v0"], 60, &fields);
+        fixture.publish_segments(&["v0"], 2);
+        let (listing, base_url) = (fixture.extend_listing(0), String::new());
+        let delivery = Delivery::Direct { base_url };
+        let playlist = render_multivariant_playlist(&listing, Span::Dvr, &delivery);
+        assert_eq!(playlist.contains("INDEPENDENT-SEGMENTS"), !open_gop);
+        let manifest = crate::dash_parser::render_manifest(&listing, &delivery, false).unwrap();
+        assert_eq!(manifest.contains(r#"startWithSAP="1""#), !open_gop);
+    }
+}

@@ -38,6 +38,7 @@ struct Measurement {
     /// The highest bit rate and sample rate of a complete window.
     peaks: Option<(u64, f64)>,
     captions: u16,
+    has_open_gop: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,6 +61,10 @@ impl Describer {
         for piece in &part.pieces {
             measurement.captions |= piece.find_captions(&part.init).0;
         }
+        measurement.has_open_gop |= part.init.is_video()
+            && livetier_cmaf::has_leading_pictures(
+                part.pieces.iter().flat_map(|piece| &piece.samples),
+            );
         let totals = Totals {
             byte_count: part.count_bytes(),
             sample_count: part.pieces.iter().map(|piece| piece.sample_count).sum(),
@@ -100,6 +105,7 @@ impl Measurement {
             window: Totals::default(),
             peaks: None,
             captions: 0,
+            has_open_gop: false,
         }
     }
 
@@ -152,6 +158,7 @@ impl Measurement {
             Some(18) => Some(VideoRange::Hlg),
             _ => None,
         };
+        track.open_gop = self.has_open_gop;
         track.average_bandwidth = Some(total.compute_rates().0.clamp(1, track.bandwidth));
         if let Some(stored) = stored {
             self.inherit_properties(&mut track, stored);

@@ -161,7 +161,7 @@ impl StreamSources {
             recording.numbering = Some(Numbering::add_position(recording.numbering, position));
         }
         if let Some(description) = &append.description {
-            recording.description.clone_from(description);
+            recording.description = rule_version.restrict_description(description);
         }
         if is_new {
             let source = self.sources.entry(request.source.clone());

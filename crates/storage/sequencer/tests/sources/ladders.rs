@@ -313,3 +313,23 @@ fn standby_with_fewer_renditions_replaces_a_run_that_has_lost_its_audio() {
     let description = run_encoders(&[active, standby], 20).describe_track("v0");
     assert!(description.contains("| B80-100"), "{description}");
 }
+
+#[test]
+fn open_gop_is_described_without_a_new_period_from_version_4_on() {
+    use livetier_sequencer::{RuleVersion, Sequencer};
+    for rule_version in [RuleVersion::V3, RuleVersion::V4] {
+        let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..8000)]);
+        fixture.sequencer = Sequencer::with_rule_version(rule_version);
+        fixture.edit_uploads(|upload| {
+            upload.description.open_gop =
+                upload.description.name == "v0" && upload.part.start_us >= 2 * SECOND;
+        });
+        fixture.run_until(9 * SECOND);
+        let mut tracks = fixture.get_stream().definition.tracks.iter();
+        assert_eq!(
+            tracks.any(|track| track.open_gop),
+            rule_version == RuleVersion::V4
+        );
+        assert_eq!(fixture.get_track("v0").period_starts().len(), 1);
+    }
+}

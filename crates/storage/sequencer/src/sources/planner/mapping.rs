@@ -298,6 +298,7 @@ impl Planner<'_> {
         };
         new.language = new.language.or(old.language.clone());
         new.label = new.label.or(old.label.clone());
+        new.open_gop |= old.open_gop;
         if new.roles.is_empty() {
             new.roles.clone_from(&old.roles);
         }
@@ -315,7 +316,8 @@ impl Planner<'_> {
         let duration_us = recording.parts.back()?.end_us - recording.parts.front()?.start_us;
         let is_replaced = match differs_only_in_measurements(old, &new) {
             true => {
-                (&old.label, &old.inband_events) != (&new.label, &new.inband_events)
+                (&old.label, &old.inband_events, old.open_gop)
+                    != (&new.label, &new.inband_events, new.open_gop)
                     || (duration_us >= MIN_MEASUREMENT_US && has_other_rates(old, &new))
             }
             false => (self.stream.superseded_tracks.len() as u64) < MAX_SUPERSEDED_TRACKS,
