@@ -12,7 +12,12 @@ dash.js 5.3.0, and the entries with the same identifiers in [bugs/](bugs/) have 
 | V2 | Shaka | After an edge's outage of over 30 s, it can skip two segments. | It does not continue a segment whose parts are no longer listed. | None |
 | V8 | Shaka | At a stream's end it raises error 1001, and never ends. | It has requested the hinted part, and `handleStreamingError_` stops at every answer but a success. | `shaka-preload-hints.js` |
 | V22 | Shaka | After an encoder's restart, it can repeat a part or skip a segment. If the restart takes 2 s and changes the resolution, it freezes. | `getSegmentReferenceNeeded_` gives the hinted part a time before anyone knows of the restart. | `shaka-recovery.js` |
-| V21 | Shaka | It loses lip sync if one track of a restarted encoder starts late. | `createSegments_` removes a jump of the dates for each track by itself, and the true jumps differ. | Play `manifest.mpd` |
+| V21 | Shaka | It loses lip sync if one track of a restarted encoder starts late. | `createSegments_` removes a jump of the dates for each track by itself, and the true jumps differ. | `shaka-recovery.js` |
+| TR2 | Shaka | After two changes of the encoder it can play half of each segment, or freeze. | A hole of under 1 s makes `getReferenceForMediaSequence_` miss every later segment. `createSegments_` then starts from the newest segment's correction, and subtracts a listed jump again. | `shaka-recovery.js` |
+| TR1 | Shaka | With steering on HLS, it can freeze at a restart that follows a change of provider. | `getInitSegmentReference_` creates a reference without a timescale, which `initSourceBuffer_` takes for the loaded one. | `shaka-recovery.js` |
+| T22, T24 | Shaka | At a switch between locked encoders it can raise error 1011, or repeat a part. | `handleStreamingError_` stops at a gap that nothing follows yet. The repetition is that of V22. | `shaka-recovery.js` |
+| T22 | dash.js | It can freeze for 5 s there. | `_jumpGap` waits through a hole in real time once the next period is buffered. | `dash-js-recovery.js` |
+| PL10 | Shaka | It skips 5 s of an HLS start-over from the stream's oldest segment. | `getSegmentAvailabilityStart` advances with the clock between reloads, and `reposition_` adds `safeSeekOffset`. No earlier segment exists that the playlist could list. | `shaka-recovery.js` |
 | V26 | Shaka | It freezes if the only audio track is absent for over 10 s. | It keeps an old hint, or stops at error 1011, and loads no more video than `bufferingGoal`. | `shaka-recovery.js` |
 | V26 | dash.js, Shaka | A live DASH manifest leaves out the time in which the only audio or video is absent. | Browsers play only where they have both, and Shaka refuses a period that lacks one. | That media stays available by HLS. |
 | V29 | dash.js | It freezes if a restarted encoder's only audio or video starts over three segments late. | The period is listed without that track, since the encoder may have dropped it, and `Stream.updateData` adds no media type later. A second period would leave one that Shaka refuses for the whole window. | `dash-js-recovery.js`, which loads the stream again |

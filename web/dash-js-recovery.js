@@ -14,6 +14,8 @@ const STALL_DURATION_MS = 1000;
 const MAX_HOLE_DISTANCE_S = 3;
 /** A target that has not played after this long may be left again. */
 const SEEK_TIMEOUT_MS = 4000;
+/** Browsers round a position to microseconds. */
+const SEEK_TOLERANCE_S = 0.001;
 
 /**
  * Seeks across the holes between periods, restarts the decoder after a stall, and loads audio or video
@@ -25,6 +27,12 @@ export function addRecovery(player, video) {
   player.updateSettings({ streaming: { gaps: { smallGapLimit: 0 } } });
   let position = video.currentTime;
   let dueTime = Number.POSITIVE_INFINITY;
+  /** No media segment has been requested since the latest seek across a hole. */
+  let awaitsRequest = false;
+  const recordRequest = (/** @type {any} */ { request }) => {
+    awaitsRequest &&= request.type !== "MediaSegment";
+  };
+  player.on("fragmentLoadingStarted", recordRequest);
   const timer = setInterval(() => {
     if (!player.isReady()) return;
     if (lacksMediaType(player)) return player.attachSource(player.getSource());
@@ -35,10 +43,17 @@ export function addRecovery(player, video) {
     }
     if (now < dueTime) return;
     const target = findNextPeriodStart(player.getDashAdapter().getStreamsInfo(), position);
-    if (target === undefined) return;
-    player.seekToPresentationTime(target);
-    position = video.currentTime;
-    dueTime = now + SEEK_TIMEOUT_MS;
+    if (target !== undefined) {
+      awaitsRequest = true;
+      player.seekToPresentationTime(target);
+      position = video.currentTime;
+      // dash.js seeks no further than its live edge.
+      dueTime = now + (position < target - SEEK_TOLERANCE_S ? STALL_DURATION_MS : SEEK_TIMEOUT_MS);
+    } else if (awaitsRequest) {
+      // A seek into a period that dash.js has begun to preload can stop its requests for good.
+      awaitsRequest = false;
+      player.attachSource(player.getSource(), `posix:${position}`);
+    }
   }, CHECK_INTERVAL_MS);
   // After a cut response, dash.js appends the whole segment over the frames that are playing. Chromium
   // then shows none before the next key frame, unless a seek restarts its decoder.
@@ -55,6 +70,7 @@ export function addRecovery(player, video) {
   video.addEventListener("playing", restartDecoder, controller);
   return () => {
     clearInterval(timer);
+    player.off("fragmentLoadingStarted", recordRequest);
     controller.abort();
   };
 }

@@ -11,5 +11,6 @@ That path was not traced in the player.
 
 **Fix.** `shaka-recovery.js` requests full playlists while they have a discontinuity, which is once for each segment. The edge could
 refuse to skip a discontinuity instead, but every viewer's reloads would then grow for a whole window after each takeover. Stock Shaka keeps the fault.
+The module now [hides the jump](tr1-shaka-freezes-after-takeovers.md), and needs full playlists only if the dates step back.
 
 **Tests.** `recovery.spec.ts`, and the case TR2: 12 takeovers in two runs, at 0.87 to 1.00.

@@ -20,4 +20,6 @@ The last one was reverted, because lost media is worse. By the logs, the writer 
 It continues after the end of the published audio, which lies inside the first video segment. Video that starts over half a segment late has
 always had such a gap, and has that loss too (G76).
 
+`shaka-recovery.js` now [hides the jumps](tr1-shaka-freezes-after-takeovers.md), after which the offsets were within 1 ms.
+
 **Test.** `tests/cases/run V21`, an expected failure.

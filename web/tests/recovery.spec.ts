@@ -2,7 +2,7 @@
 
 import { mock } from "node:test";
 import { expect, test } from "@playwright/test";
-import { findNextPeriodStart } from "../dash-js-recovery.js";
+import { addRecovery as addDashRecovery, findNextPeriodStart } from "../dash-js-recovery.js";
 import { addRecovery } from "../shaka-recovery.js";
 
 test("dash.js seeks to the next period only from the end of its own", () => {
@@ -14,46 +14,192 @@ test("dash.js seeks to the next period only from the end of its own", () => {
   expect(targets).toEqual([undefined, 165, 165, undefined]);
 });
 
-test("Shaka gets no hint, no delta after a discontinuity, and can poll any pathway for steering", () => {
+test("dash.js repeats a seek that fell short, and reloads if it then requests nothing", () => {
+  mock.timers.enable({ apis: ["setInterval", "Date"] });
+  mock.method(performance, "now", () => Date.now());
+  for (const isLoading of [true, false]) {
+    const video = Object.assign(new EventTarget(), { currentTime: 119 }) as HTMLVideoElement;
+    const periods = [
+      { start: 100, duration: 20 },
+      { start: 122, duration: Number.POSITIVE_INFINITY },
+    ];
+    const liveEdges = [121.9, 123];
+    const attachSource = mock.fn();
+    let reportRequest = (_event: object) => {};
+    const stop = addDashRecovery(
+      {
+        updateSettings() {},
+        on: (_name: string, listener: typeof reportRequest) => (reportRequest = listener),
+        off() {},
+        isReady: () => true,
+        getActiveStream() {},
+        getDashAdapter: () => ({ getStreamsInfo: () => periods }),
+        getSource: () => "manifest.mpd",
+        attachSource,
+        seekToPresentationTime(time: number) {
+          video.currentTime = Math.min(time, liveEdges.shift() ?? time);
+          reportRequest({
+            request: { type: isLoading ? "MediaSegment" : "InitializationSegment" },
+          });
+        },
+      },
+      video,
+    );
+    const advanceClock = (durationMs: number) => {
+      for (let timeMs = 0; timeMs < durationMs; timeMs += 250) mock.timers.tick(250);
+    };
+    video.currentTime = 119.9;
+    advanceClock(2500);
+    expect(video.currentTime).toBe(122);
+    advanceClock(20_000);
+    const reloads = attachSource.mock.calls.map((call) => call.arguments);
+    expect(reloads).toEqual(isLoading ? [] : [["manifest.mpd", "posix:122"]]);
+    stop();
+  }
+});
+
+const STREAM_URLS = ["https://a.invalid/tv/live/final/", "https://b.invalid/live/final/"];
+const PLAYLIST_URL = `${STREAM_URLS[0]}0123456789abcdef/v0/live.m3u8`;
+
+/** Adds the recovery to a scripted Shaka that has `methods`. */
+function createShaka(methods: object = {}) {
   const responseFilters: ((type: number, response: object) => void)[] = [];
-  const requestFilters: ((type: number, request: object) => void)[] = [];
+  const requestFilters: ((type: number, request: object) => Promise<void>)[] = [];
   const engine = {
     registerResponseFilter: responseFilters.push.bind(responseFilters),
     registerRequestFilter: requestFilters.push.bind(requestFilters),
   };
-  addRecovery({ getNetworkingEngine: () => engine, addEventListener: () => {} })();
-  const filterPlaylist = (text: string) => {
-    const response = { data: new TextEncoder().encode(text).buffer };
-    for (const filter of responseFilters) filter(0, response);
-    return new TextDecoder().decode(response.data);
+  const events = new EventTarget();
+  mock.timers.enable({ apis: ["setInterval", "Date"] });
+  addRecovery({
+    getNetworkingEngine: () => engine,
+    addEventListener: events.addEventListener.bind(events),
+    configure() {},
+    getManifestType: () => "DASH",
+    getMediaElement() {},
+    isLive: () => true,
+    ...methods,
+  });
+  return {
+    dispatchEvent: (name: string, detail = {}) =>
+      events.dispatchEvent(new CustomEvent(name, { detail })),
+    filterResponse(text: string, uri = PLAYLIST_URL) {
+      const response = { uri, data: new TextEncoder().encode(text).buffer };
+      for (const filter of responseFilters) filter(0, response);
+      return new TextDecoder().decode(response.data);
+    },
+    /** Returns the URLs of the first `count` attempts of a request for `uris`. */
+    async listAttempts(uris: string[], count = 1, retryParameters = {}) {
+      const [request, urls] = [{ uris, attempt: 0, retryParameters }, [] as string[]];
+      for (; request.attempt < count; request.attempt++) {
+        for (const filter of requestFilters) await filter(0, request);
+        urls.push(...request.uris);
+      }
+      return urls;
+    },
   };
-  const urls = ["https://a.invalid/tv/live/final/", "https://b.invalid/live/final/"];
-  filterPlaylist(urls.map((url) => `${url}0123456789abcdef/v0/live.m3u8`).join("\n"));
-  expect(filterPlaylist('#EXTM3U\n#EXT-X-PRELOAD-HINT:URI="p1.m4s"\n')).toBe("#EXTM3U\n");
+}
+
+const formatPlaylist = (...lines: string[]) =>
+  ["#EXTM3U", "#EXT-X-TARGETDURATION:2", "#EXT-X-MEDIA-SEQUENCE:7", ...lines, ""].join("\n");
+const formatDate = (seconds: number) =>
+  `#EXT-X-PROGRAM-DATE-TIME:${new Date(1000 * seconds).toISOString()}`;
+const SEGMENT = "#EXTINF:2.000,\ns.m4s";
+const PART = '#EXT-X-PART:DURATION=0.333,URI="p.m4s"';
+
+test.afterEach(() => mock.reset());
+
+test("Shaka gets no hint, and its reload waits for the next part", async () => {
+  const shaka = createShaka();
+  const lines = ["#EXT-X-SKIP:SKIPPED-SEGMENTS=3", PART, SEGMENT, PART, PART];
+  const text = shaka.filterResponse(formatPlaylist(...lines, '#EXT-X-PRELOAD-HINT:URI="p1.m4s"'));
+  expect(text).toBe(formatPlaylist(...lines));
+  const url = `${PLAYLIST_URL}?_HLS_msn=12&_HLS_part=0`;
+  expect(await shaka.listAttempts([url])).toEqual([`${PLAYLIST_URL}?_HLS_msn=11&_HLS_part=2`]);
+  shaka.filterResponse(formatPlaylist(...lines, SEGMENT));
+  expect(await shaka.listAttempts([url])).toEqual([url]);
+});
+
+test("Shaka sees no jump of the dates at a discontinuity, and no delta after a step back", async () => {
+  const shaka = createShaka();
+  const formatRestart = (lastSegment: string, seconds: number) =>
+    formatPlaylist(
+      formatDate(100),
+      SEGMENT,
+      lastSegment,
+      "#EXT-X-DISCONTINUITY",
+      formatDate(seconds),
+      PART,
+    );
+  expect(shaka.filterResponse(formatRestart(SEGMENT, 107.5))).toBe(
+    formatRestart("#EXTINF:5.500,\ns.m4s", 107.5),
+  );
   for (const [playlist, isDelta] of [
-    ["#EXT-X-SKIP:SKIPPED-SEGMENTS=1\n#EXT-X-DISCONTINUITY\n#EXTINF:2,\n", false],
-    ["#EXT-X-SKIP:SKIPPED-SEGMENTS=2\n#EXTINF:2,\n", false],
-    ["#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXTINF:2,\n", true],
+    [formatRestart(SEGMENT, 103.5), true],
+    [formatRestart(SEGMENT, 50), false],
+    [formatPlaylist("#EXT-X-SKIP:SKIPPED-SEGMENTS=2", SEGMENT), false],
+    [formatPlaylist(SEGMENT), true],
   ] as const) {
-    filterPlaylist(playlist);
-    const reload = { uris: ["live.m3u8?_HLS_skip=YES&_HLS_msn=3"] };
-    for (const filter of requestFilters) filter(0, reload);
-    expect(reload.uris).toEqual([`live.m3u8?${isDelta ? "_HLS_skip=YES&" : ""}_HLS_msn=3`]);
+    expect(shaka.filterResponse(playlist)).toBe(playlist);
+    expect(await shaka.listAttempts(["live.m3u8?_HLS_skip=YES&_HLS_msn=3"])).toEqual([
+      `live.m3u8?${isDelta ? "_HLS_skip=YES&" : ""}_HLS_msn=3`,
+    ]);
   }
-  const request = { uris: [`${urls[1]}steering.json?viewer=1`] };
-  for (const filter of requestFilters) filter(8, request);
-  expect(request.uris).toEqual([urls[1], urls[0]].map((url) => `${url}steering.json?viewer=1`));
+});
+
+test("Shaka gets another initialization section for each run, also in a delta", () => {
+  const shaka = createShaka();
+  const formatMap = (fragment = "") => `#EXT-X-MAP:URI="i.mp4${fragment}"`;
+  const [tag, skip] = ["#EXT-X-DISCONTINUITY", "#EXT-X-SKIP:SKIPPED-SEGMENTS=2"];
+  expect(shaka.filterResponse(formatPlaylist(formatMap(), SEGMENT, tag, SEGMENT))).toBe(
+    formatPlaylist(formatMap("#0"), SEGMENT, tag, formatMap("#8"), SEGMENT),
+  );
+  expect(shaka.filterResponse(formatPlaylist(skip, formatMap(), SEGMENT))).toBe(
+    formatPlaylist(skip, formatMap("#8"), SEGMENT),
+  );
+});
+
+test("Shaka keeps a failed pathway as its last one, and can poll any for steering", async () => {
+  const shaka = createShaka();
+  shaka.filterResponse(STREAM_URLS.map((url) => `${url}0123456789abcdef/v0/live.m3u8`).join("\n"));
+  const urls = STREAM_URLS.map((url) => `${url}steering.json?viewer=1`);
+  expect(await shaka.listAttempts(urls.slice(0, 1), 2)).toEqual(urls);
+  expect(await shaka.listAttempts(urls)).toEqual(urls.slice(1));
+  shaka.filterResponse("", urls[0]);
+  const timeouts = { connectionTimeout: 600, stallTimeout: 0 };
+  expect(await shaka.listAttempts(urls, 3, timeouts)).toEqual([...urls, urls[0]]);
+  expect(timeouts).toEqual({ connectionTimeout: 2500, stallTimeout: 0 });
+});
+
+test("Shaka's live edge follows the newest part, and its window keeps a start that is listed", () => {
+  const state = { endS: 60, maxDurationS: 2, windowS: 59.9, offsetMs: 0 };
+  const getEdge = () => (Date.now() + state.offsetMs) / 1000 - state.maxDurationS + 62;
+  const presentationTimeline = {
+    isStartTimeLocked: () => true,
+    getPresentationStartTime: () => -62,
+    getMaxSegmentEndTime: () => state.endS,
+    getMaxSegmentDuration: () => state.maxDurationS,
+    getSegmentAvailabilityEnd: getEdge,
+    getSegmentAvailabilityDuration: () => state.windowS,
+    setSegmentAvailabilityDuration: (windowS: number) => Object.assign(state, { windowS }),
+    setClockOffset: (offsetMs: number) => Object.assign(state, { offsetMs }),
+  };
+  const shaka = createShaka({
+    getManifestType: () => "HLS",
+    getManifest: () => ({ presentationTimeline }),
+  });
+  mock.timers.tick(30_000);
+  expect([getEdge(), state.windowS]).toEqual([62, Number.POSITIVE_INFINITY]);
+  Object.assign(state, { endS: 91, maxDurationS: 32, windowS: 80 });
+  shaka.dispatchEvent("manifestupdated");
+  expect([getEdge(), state.windowS]).toEqual([91, 80]);
 });
 
 test("Shaka crosses an audio gap that it has reported before its position reached it", () => {
-  mock.timers.enable({ apis: ["setInterval"] });
   const element = { currentTime: 17, paused: false };
-  const buffered = { audio: [{ start: 6, end: 20 }], video: [{ start: 6, end: 28 }] };
-  const events = new EventTarget();
+  const buffered = { audio: [{ start: 6, end: 20 }], video: [{ start: 6, end: 22 }] };
   const retryStreaming = mock.fn();
-  const stop = addRecovery({
-    getNetworkingEngine: () => ({ registerResponseFilter() {}, registerRequestFilter() {} }),
-    addEventListener: events.addEventListener.bind(events),
+  const shaka = createShaka({
     getMediaElement: () => element,
     getBufferedInfo: () => buffered,
     retryStreaming,
@@ -63,13 +209,16 @@ test("Shaka crosses an audio gap that it has reported before its position reache
     mock.timers.tick(2000);
     return element.currentTime;
   };
-  events.dispatchEvent(new CustomEvent("error", { detail: { code: 1011 } }));
+  const error = { code: 1011, severity: 2 };
+  shaka.dispatchEvent("error", error);
+  expect(stallAt(19.9)).toBe(19.9);
+  buffered.video = [{ start: 6, end: 28 }];
   expect([17, 19.9].map(stallAt)).toEqual([17, 28]);
   buffered.audio = [{ start: 34, end: 38 }];
   expect(stallAt(28)).toBe(34);
-  expect(retryStreaming.mock.callCount()).toBeGreaterThan(0);
+  shaka.dispatchEvent("manifestupdated");
+  shaka.dispatchEvent("manifestupdated");
+  expect([retryStreaming.mock.callCount(), error.severity]).toEqual([1, 1]);
   buffered.video = [{ start: 34, end: 44 }];
   expect([35, 37.9].map(stallAt)).toEqual([35, 37.9]);
-  stop();
-  mock.timers.reset();
 });
