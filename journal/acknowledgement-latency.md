@@ -48,7 +48,7 @@ Medians in ms, as thin; real. Each is the middle one of three alternating runs w
 No timer is on the path, and the machines were about 95% idle. The parts of an instant reach the log over about 6 ms, so the log wrote
 without a pause, and most entries first waited for the previous write. The time of one write so counted about three times.
 
-The slowest 1% took 29 to 35 ms before, and 24 to 30 after. Steal time makes a much longer tail: with 6 to 18% of it on one or two origins, the p90 was 67 to 92 ms.
+The slowest 1% took 29 to 35 ms before, and 24 to 30 after. Steal time makes a much longer tail: with 6 to 18% of it on one or two origins, the p90 reached 92 ms.
 
 ## The result
 
@@ -64,6 +64,9 @@ p50 / p99 in ms, of 672 parts each, in the order in which they ran. Steal time w
 The machines became faster during the series, which favours the build that ran last. The traced series after it was steadier, and shows less:
 18.9, 18.9 and 20.2 before, and 15.6, 15.0 and 14.6 after, which is 17 to 28%. A new cluster usually elects the origin that publishers try
 first, so until its first election it gains only what the last row shows.
+
+A burst of many streams is bound by CPU time, and did not change. With `channels.py --streams 60` and all processes on 4 cores, the p50 was 34.7 and 37.9 ms
+before, and 35.6 and 32.3 after.
 
 ## Each change by itself
 
