@@ -9,7 +9,7 @@ use slab::Slab;
 
 use crate::connection::Connection;
 use crate::exchange::Exchange;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::SlabPrefetcher;
 use crate::scheduler::{LinkClock, Scheduler};
 use crate::server::WorkerStatus;
 use crate::session::Session;
@@ -28,6 +28,7 @@ pub struct ConnectionTable {
     /// The time at which the current step of the event loop began.
     pub step_time: Instant,
     generation: u64,
+    slot_prefetcher: SlabPrefetcher,
 }
 
 pub struct Slot {
@@ -50,6 +51,7 @@ impl ConnectionTable {
             status,
             step_time: now,
             generation: 0,
+            slot_prefetcher: SlabPrefetcher::default(),
         }
     }
 
@@ -64,6 +66,7 @@ impl ConnectionTable {
             info,
         };
         assert_eq!(self.slots.insert(slot), index);
+        self.slot_prefetcher = SlabPrefetcher::new(&self.slots, index);
         index
     }
 
@@ -75,23 +78,24 @@ impl ConnectionTable {
     /// Offers the scheduler a probe of the `byte_count` bytes that the slot at `index` has just written.
     pub fn probe_write(&mut self, index: usize, byte_count: u64) {
         let slot = &self.slots[index];
-        let read_progress = || SocketProgress::read_from(&slot.connection.socket);
+        let read_progress = || SocketProgress::read_with_queue(&slot.connection.socket);
         (self.scheduler.link).probe_write(slot.id, byte_count, self.step_time, read_progress);
-        let read_transfer_time = || Some(read_progress()?.transfer_time);
+        let read_transfer_time =
+            || Some(SocketProgress::read_from(&slot.connection.socket)?.transfer_time);
         (self.scheduler).measure_transfer(index, self.step_time, read_transfer_time);
     }
 
     pub fn poll_probes(&mut self) {
         self.scheduler.link.poll_probes(self.step_time, |id| {
             let slot = self.slots.get(id as usize % MAX_SLOT_COUNT);
-            SocketProgress::read_from(&slot.filter(|slot| slot.id == id)?.connection.socket)
+            SocketProgress::read_with_queue(&slot.filter(|slot| slot.id == id)?.connection.socket)
         });
     }
 
+    /// Prefetches the slot at `index`, and the scheduler's state for it.
     pub fn prefetch_slot(&self, index: usize) {
-        if let Some(slot) = self.slots.get(index) {
-            prefetch_value(slot);
-        }
+        self.slot_prefetcher.prefetch_entry(index);
+        self.scheduler.client_prefetcher.prefetch_entry(index);
     }
 
     /// Returns the exchange of `id` if the handler may still act on it, and schedules a write.
@@ -287,7 +291,7 @@ impl Responder for ConnectionTable {
         }
         for &id in ids {
             if let Some(slot) = self.slots.get_mut(to_slot_index(id)) {
-                slot.connection.prefetch_state();
+                slot.connection.prefetch_exchanges();
             }
         }
     }
