@@ -30,13 +30,16 @@ The first version broke 100 more seeds: a new field of the stored track had the 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 2000005522, 2000000054 | A track that began just after a step was put into the source before it. | A first fragment that fits no other track waits for their step. |
-| 1100001080, 2000014088 | Every jump forward waited 3 s for the "missing" media, and a track with a lost request waited 3.5 s for its order. | The numbers bound what can be missing, and a jump forward needs no order. |
-| 2000003353 | A later generation overtook an earlier one that waited longer for its predecessor. | Generations count as restarts. |
+| 1100001080, 2000014088 | Every jump forward waited 3 s for the "missing" media, and a track with a lost request waited 3.5 s for its order. | The numbers bound what can be missing, and show the side of a request that comes late. |
+| 2000003353, 2200009385 | A later generation overtook an earlier one, or a standby, because it has the start of its run. | Generations are ordered by their numbers. |
 | 2000014088, 2000009469 | A jump or a step hid that a run was steady, so its standby was replayed as a restart. | Paced requests count beside steady ones, also across a step back. |
-| 2000011737, 2000008213 | A standby that uploads 4 s at once, in a stream with 2 s segments, counted as stopped during the handover to it. The stream froze for 3 s in every 4. | A source runs for as long as its newest burst lasts. |
+| 2000011737, 2000008213 | A standby that uploads 4 s at once, in a stream with 2 s segments, counted as stopped during the handover to it. The stream froze for 3 s in every 4. | Until a source has had three uploads, its newest burst gives its interval. |
 | 2000014687, 2100007461 | Tracks that are named by index put two runs' audio into different tracks, so the larger ladder never took over. | Equal formats count as one track. |
 | 2000011334 | After a switch between locked runs, the audio began under another name. Its track stayed attached to the old name, and silent for good. | The track is detached. |
 | 2100004320, 2000010195 | A frame that was declared too long counted as having passed the next key frame, so no segment began there. | Only half of the last sample counts, under the rules of version 4. |
+
+The shorter wait first shifted a late request by 602 s (1000000100): the period's end had been taken from the media that had arrived, so
+the rest looked like a track that had missed the step. That end now includes the time that the arrivals show as missing.
 
 **Tests.** `media_of_both_sides_of_a_step_is_published_once_and_in_order` and the five after it in the simulation,
 `jump_forward_stops_the_stream_only_while_a_request_is_missing`, `track_that_starts_at_a_step_back_is_published` and

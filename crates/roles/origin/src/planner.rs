@@ -111,15 +111,20 @@ fn log_failure(origin: &Origin, name: &str, logged_times: &mut BTreeMap<String, 
     }
 }
 
-/// Adds a warning for each stream with a failed step to the leader's status.
+/// Adds a warning for each stream with a failed step, or without room for events, to the leader's status.
 fn report_plan_failures(origin: &Origin, report: &mut NodeStatus) {
     if origin.log.get_status().phase != Phase::Leader {
         return;
     }
     let sequencer = &origin.log.read_state().sequencer;
-    let warnings = sequencer.list_source_streams().filter_map(|name| {
-        let failure = sequencer.describe_plan_failure(name)?;
-        Some(format!("In stream {name}, {failure}."))
+    let warnings = sequencer.list_source_streams().flat_map(|name| {
+        let limit = (sequencer.describe_event_limit(name))
+            .map(|cause| format!("further events of the encoder may not be signalled: {cause}"));
+        let failures = sequencer
+            .describe_plan_failure(name)
+            .into_iter()
+            .chain(limit);
+        failures.map(move |failure| format!("In stream {name}, {failure}."))
     });
     report.warnings.extend(warnings.take(MAX_WARNINGS));
 }

@@ -6,11 +6,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{Splice, SpliceError};
-use livetier_timeline::{Event, EventContent, Record, Scte35Message, SpliceSignal, validate_name};
+use livetier_timeline::{
+    Event, EventContent, Record, Scte35Message, SpliceSignal, Stream, validate_name,
+};
 use serde::{Deserialize, Serialize};
 
 use self::breaks::{is_break_signal, list_cancellations};
-use crate::{Outcome, Rejection, RuleVersion, editor::StreamEditor, parts::validate_size};
+use crate::{
+    Outcome, Rejection, RuleVersion, Sequencer, editor::StreamEditor, parts::validate_size,
+};
 
 /// Limits the events that a standby keeps, and by [`RuleVersion::V3`] those of a stream.
 pub(crate) const MAX_EVENTS: usize = 1024;
@@ -19,6 +23,8 @@ pub(crate) const MAX_EVENTS: usize = 1024;
 const MAX_EVENT_BYTES: usize = 2 << 20;
 /// An event counts for its SCTE-35 message, or for this much.
 const MIN_EVENT_BYTES: usize = 512;
+/// The longest SCTE-35 message.
+const MAX_SECTION_BYTES: usize = 4096;
 /// An event may be announced up to a day before it starts.
 const MAX_LEAD_US: i64 = 86_400_000_000;
 /// Starts the identifier of an event from an encoder. No request can use it: see [`validate_name`].
@@ -105,46 +111,11 @@ impl StreamEditor<'_> {
         &self,
         contents: impl Iterator<Item = &'c EventContent>,
     ) -> Result<(), Rejection> {
-        if self.rule_version < RuleVersion::V4 {
-            let count = self.stream().events.len() + contents.count();
-            return validate_size(
-                "the number of events in the stream's window",
-                count as u64,
-                MAX_EVENTS as u64,
-            );
-        }
-        let count_bytes = |content: &EventContent| {
-            (content.scte35.as_ref())
-                .map_or(0, |message| message.section.len())
-                .max(MIN_EVENT_BYTES)
-        };
-        let mut added_bytes = BTreeMap::new();
-        for content in contents {
-            let is_break = is_break_signal(content) || list_cancellations(content).next().is_some();
-            *added_bytes.entry(is_break).or_default() += count_bytes(content);
-        }
-        for (is_break, added_bytes) in added_bytes {
-            let events = (self.iter_events()).filter(|event| {
-                (is_break_signal(&event.content) || event.break_start.is_some()) == is_break
-            });
-            if events
-                .map(|event| count_bytes(&event.content))
-                .chain([added_bytes])
-                .sum::<usize>()
-                > MAX_EVENT_BYTES
-            {
-                return Err(Rejection::Invalid(format!(
-                    "the stream's window has reached its limit of {} events, or {MAX_EVENT_BYTES} bytes of SCTE-35, that {} a break",
-                    MAX_EVENT_BYTES / MIN_EVENT_BYTES,
-                    if is_break {
-                        "start or end"
-                    } else {
-                        "neither start nor end"
-                    },
-                )));
-            }
-        }
-        Ok(())
+        check_capacity(
+            self.stream(),
+            self.rule_version,
+            contents.map(measure_event),
+        )
     }
 
     /// Removes the events that end before the oldest retained segment. The start and the end of a break
@@ -223,4 +194,70 @@ impl StreamEditor<'_> {
             .or_else(|| self.state.get_end_date(self.stream()))
             .unwrap_or(0)
     }
+}
+
+impl Sequencer {
+    /// Returns the limit of the stream `name` that an encoder's next event may exceed. No request fails for
+    /// an event that comes with the media, or from a gateway's spool.
+    pub fn describe_event_limit(&self, name: &str) -> Option<String> {
+        let stream = self.timeline.find_stream(name)?;
+        [true, false].into_iter().find_map(|is_break| {
+            let event = (is_break, MAX_SECTION_BYTES);
+            let result = check_capacity(stream, self.rule_version, [event].into_iter());
+            result.err().map(|rejection| rejection.to_string())
+        })
+    }
+}
+
+/// Returns whether an event with `content` counts as one of a break, and for how many bytes.
+fn measure_event(content: &EventContent) -> (bool, usize) {
+    let is_break = is_break_signal(content) || list_cancellations(content).next().is_some();
+    (is_break, count_bytes(content))
+}
+
+fn count_bytes(content: &EventContent) -> usize {
+    let length = content.scte35.as_ref().map(|message| message.section.len());
+    length.unwrap_or(0).max(MIN_EVENT_BYTES)
+}
+
+/// Fails if `stream` has no room for the `events`, each of which is a result of [`measure_event`].
+fn check_capacity(
+    stream: &Stream,
+    rule_version: RuleVersion,
+    events: impl Iterator<Item = (bool, usize)>,
+) -> Result<(), Rejection> {
+    if rule_version < RuleVersion::V4 {
+        let count = stream.events.len() + events.count();
+        return validate_size(
+            "the number of events in the stream's window",
+            count as u64,
+            MAX_EVENTS as u64,
+        );
+    }
+    let mut added_bytes = BTreeMap::new();
+    for (is_break, byte_count) in events {
+        *added_bytes.entry(is_break).or_default() += byte_count;
+    }
+    for (is_break, added_bytes) in added_bytes {
+        let events = (stream.events.iter().map(|listed| &listed.event)).filter(|event| {
+            (is_break_signal(&event.content) || event.break_start.is_some()) == is_break
+        });
+        if events
+            .map(|event| count_bytes(&event.content))
+            .chain([added_bytes])
+            .sum::<usize>()
+            > MAX_EVENT_BYTES
+        {
+            return Err(Rejection::Invalid(format!(
+                "the stream's window has reached its limit of {} events, or {MAX_EVENT_BYTES} bytes of SCTE-35, that {} a break",
+                MAX_EVENT_BYTES / MIN_EVENT_BYTES,
+                if is_break {
+                    "start or end"
+                } else {
+                    "neither start nor end"
+                },
+            )));
+        }
+    }
+    Ok(())
 }

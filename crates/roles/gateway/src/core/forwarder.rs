@@ -20,6 +20,8 @@ pub(crate) const CONTINUING_SOURCE_PREFIX: &str = "upgraded.";
 const HEARTBEAT_INTERVAL_US: i64 = 250_000;
 /// The tracks of a backlog are uploaded within this much arrival time of each other.
 const MAX_SKEW_US: i64 = 4_000_000;
+/// The first segment of a section has been assigned to its run within this many target durations.
+const SECTION_TARGET_DURATIONS: i64 = 4;
 /// Names the source in a heartbeat that concerns none.
 const NO_SOURCE: &str = "heartbeat";
 
@@ -39,6 +41,8 @@ pub(crate) struct Forwarder {
     status_call: CallId,
     limits: Option<StreamLimits>,
     published_sections: BTreeMap<String, InitId>,
+    /// The latest video section that is not among those, and the running time until which its media is due.
+    new_section: Option<(InitId, i64)>,
 }
 
 /// A request in progress.
@@ -64,6 +68,16 @@ impl Forwarder {
         Some(self.calls.get(&id)?.sent_at_us)
     }
 
+    /// Tells the origins at once if the stream may change to the video section `id`.
+    pub fn record_video_section(&mut self, id: InitId, context: &Context) {
+        let mut published = self.published_sections.values().peekable();
+        if published.peek().is_some() && published.all(|other| *other != id) {
+            let timeout_us = SECTION_TARGET_DURATIONS * context.get_target_duration_us();
+            self.new_section = Some((id, context.running_us + timeout_us));
+            self.next_heartbeat_at_us = context.running_us;
+        }
+    }
+
     /// Returns the uploads that are due.
     pub fn start_uploads(
         &mut self,
@@ -73,6 +87,10 @@ impl Forwarder {
         may_fill_hole: &dyn Fn(Range<i64>, &FragmentInfo) -> bool,
         context: &Context,
     ) -> Vec<Action> {
+        self.new_section.take_if(|(id, until_us)| {
+            context.running_us > *until_us
+                || self.published_sections.values().any(|other| other == id)
+        });
         let max_arrival_us = find_oldest_head_us(sources, |_| true).saturating_add(MAX_SKEW_US);
         // A standby that overtook the selected source would replace it, although its media is here.
         let max_standby_arrival_us =
@@ -230,6 +248,7 @@ impl Forwarder {
     ) -> Action {
         request.complete_at_us =
             (request.complete_at_us).min(self.held_since_us.unwrap_or(i64::MAX));
+        request.has_new_section = self.new_section.is_some();
         request.clock_step_us.clone_from(&self.clock_step_us);
         let (id, source) = (self.next_call, request.source.clone());
         self.next_call += 1;

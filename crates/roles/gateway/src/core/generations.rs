@@ -390,10 +390,9 @@ impl Generations {
         }
         let is_ordered = match succession {
             Succession::NextFragment => true,
-            Succession::NextSegment => is_reordered,
-            // Both sides of a jump forward have one source, which takes them in any order.
-            Succession::Later if is_forward => is_reordered,
-            Succession::Later | Succession::Unproven => is_overdue,
+            // The numbers of a later request show on which side of the step it belongs.
+            Succession::NextSegment | Succession::Later => is_reordered,
+            Succession::Unproven => is_overdue,
         };
         let is_common = others.clone().all(|(other, own)| {
             other.period == self.period

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{CmafError, InitSection, Item, Splitter};
+use livetier_timeline::InitId;
 
 use super::{
     binding::Binding,
@@ -68,6 +69,8 @@ pub(crate) struct Target<'a> {
     pub context: Context<'a>,
     /// Failures to show now, because the request may last for hours.
     pub reports: Vec<Failure>,
+    /// The latest section that has arrived for a video track.
+    pub video_section: Option<InitId>,
 }
 
 impl Request {
@@ -261,6 +264,9 @@ impl Request {
 
     fn handle_section(&mut self, bytes: &Bytes, target: &mut Target) -> Result<(), Failure> {
         let (init, context) = (InitSection::parse(bytes)?, target.context);
+        if init.is_video() {
+            target.video_section = Some(InitId::compute(&init.bytes));
+        }
         let (previous, has_media) = (self.binding.take(), self.items.len() > 1);
         if let Some(run) = &self.run {
             let named = &mut target.runs.named;
@@ -328,6 +334,11 @@ impl Request {
             if self.run.is_none() {
                 let (fixed, context) = (&mut target.runs.fixed, target.context.to_fixed_url());
                 fixed.record_fragment(self.id, fragment, arrival_us.0, &context);
+                if fragment.independent
+                    && let Some(run) = fixed.regroup_track(self.id, fragment, context.process_id)
+                {
+                    (binding.source, binding.started_at_us) = run;
+                }
             }
             let latest = match self.items.back() {
                 Some((Item::Fragment(bytes), at_us, _)) if self.items.len() > 1 => {

@@ -276,10 +276,14 @@ impl Stream {
             runs: &mut self.runs,
             sources: &mut self.sources,
             reports: Vec::new(),
+            video_section: None,
         };
         let mut replies = Vec::new();
         for (&id, request) in self.requests.range_mut(ids) {
             replies.extend(request.advance(&mut target).map(|reply| (id, reply)));
+        }
+        if let Some(id) = target.video_section {
+            self.forwarder.record_video_section(id, &target.context);
         }
         (self.actions).extend(target.reports.into_iter().map(Action::Report));
         for (id, reply) in replies {

@@ -6,7 +6,7 @@
 
 use super::{
     clock::JITTER_US,
-    evidence::{BATCH_US, Evidence, Section},
+    evidence::{BATCH_US, Evidence, MAX_SECTION_DELAY_US, Section},
     fit::Fit,
     outcomes::{Decision, UNSEEN_ENCODER},
     state::Id,
@@ -106,7 +106,15 @@ impl<'a> Evidence<'a> {
                 && other.is_lacking()
                 && !other.is_expired
         });
+        // The first request of a section that has expired can be as late as that of the sender.
+        let has_expired_rival = fit.sender.is_pending()
+            && (self.sections.iter()).any(|(_, section)| {
+                !section.has_section_of(fit.sender)
+                    && self.request.arrived_us - section.opened_us <= MAX_SECTION_DELAY_US
+                    && self.may_start_with(section)
+            });
         let is_doubtful = is_passing
+            || has_expired_rival
             || has_pending_rival
             || (fit.is_early && !(others.is_empty() && sections.is_empty()))
             || (fit.relation == Relation::Fills && !others.is_empty());
@@ -219,7 +227,7 @@ impl<'a> Evidence<'a> {
             {
                 Decision::JoinByManifest(fit.id)
             }
-            _ if is_left && sections.is_empty() => {
+            _ if is_left && sections.is_empty() && !self.has_interleaved_request() => {
                 Decision::Restart(fits.iter().map(|fit| fit.id).collect())
             }
             _ => self.refuse(fits, sections),

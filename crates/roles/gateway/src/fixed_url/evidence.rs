@@ -50,6 +50,17 @@ impl<'a> Evidence<'a> {
             .any(|fit| fit.sender.section.is_none() && !fit.is_expired && Some(fit.id) != own)
     }
 
+    /// Whether a request without a sender has arrived around this one with another delay, as that of a
+    /// second running encoder does.
+    pub fn has_interleaved_request(&self) -> bool {
+        let request = self.request;
+        self.others.iter().any(|other| {
+            other.sender.is_none()
+                && (other.arrived_us - request.arrived_us).abs() <= self.state.get_wait_us()
+                && (other.get_arrival().measure_delay_us(request.get_arrival())).abs() > JITTER_US
+        })
+    }
+
     pub fn is_contested(&self) -> bool {
         self.list_contestants().next().is_some()
     }
@@ -268,6 +279,7 @@ impl<'a> Evidence<'a> {
                 !other.is_waiting
                     && other.candidates.contains(&id)
                     && self.request.follows_in_real_time(other)
+                    && (self.request.get_position()).is_numbered_after(&other.get_position())
             })
     }
 }

@@ -1,6 +1,8 @@
 //! Decides which run a starting track belongs to. Each track has requests of its own, and only the
 //! times of their arrival connect them.
 
+use std::collections::BTreeSet;
+
 use super::{
     clock::{Arrival, JITTER_US},
     fit::Request,
@@ -77,6 +79,54 @@ impl State {
             _ if has_waited || candidates.is_empty() => Group::New,
             _ => Group::Wait,
         }
+    }
+
+    /// Requests that a pause has delayed can put the tracks of one encoder into several runs, of which
+    /// viewers get only one. Moves the sender `id` to the run that can take them all, and returns that.
+    pub fn regroup_sender(&mut self, id: Id, process_id: u64) -> Option<Id> {
+        let (sender, since_us) = (&self.senders[&id], self.now_us - self.get_wait_us());
+        let (own_run, reference) = (sender.run?, sender.clock.as_ref()?.reference);
+        let running = (self.senders.values()).filter(|other| other.sent_us >= since_us);
+        let is_split = running.clone().any(|other| other.run != sender.run);
+        let is_one_encoder = || {
+            let mut tracks = BTreeSet::new();
+            running.clone().all(|other| {
+                let is_in_step = other.clock.as_ref().is_some_and(|clock| {
+                    clock.is_steady
+                        && reference.measure_delay_us(clock.reference).abs() <= JITTER_US
+                });
+                is_in_step
+                    && other.run.is_some()
+                    && other.shift_us == sender.shift_us
+                    && tracks.insert(&other.track)
+            })
+        };
+        if !is_split || !is_one_encoder() {
+            return None;
+        }
+        let has_room = |&run: &Id| {
+            (running.clone()).all(|other| {
+                other.run == Some(run) || self.find_run_track(run, &other.track).is_none()
+            })
+        };
+        let runs = running.clone().filter_map(|other| other.run);
+        let began_at_us = runs.clone().map(|run| self.runs[&run].began_at_us).min()?;
+        let run = match runs.filter(has_room).min() {
+            Some(run) if run == own_run => return None,
+            Some(run) => run,
+            None => self.add_run(began_at_us, self.now_us, process_id),
+        };
+        let old = &self.runs[&own_run];
+        let (mut declarations, manifests) = (old.declarations.clone(), old.manifests.clone());
+        let new = self.runs.get_mut(&run)?;
+        declarations.extend(std::mem::take(&mut new.declarations));
+        new.declarations = declarations;
+        if new.manifests.is_empty() {
+            new.manifests = manifests;
+            self.runs.get_mut(&own_run)?.manifests.clear();
+        }
+        self.get_sender_mut(id).run = Some(run);
+        Some(run)
     }
 
     /// Returns the run that started together with `sender`, and lacks its track.

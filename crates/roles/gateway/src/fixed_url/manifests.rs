@@ -82,8 +82,10 @@ impl State {
                 (run.opened_us - sender.opened_us).abs() <= JITTER_US
                     && self.find_run_track(id, &sender.track).is_none()
             });
+            // A refused request counts only after its wait.
+            let wait_count = 1 + i64::from(sender.refused_since_us.is_some());
             sender.run.is_none()
-                && self.now_us - sender.sent_us < self.get_wait_us()
+                && self.now_us - sender.sent_us < wait_count * self.get_wait_us()
                 && !has_sibling
         };
         let since_us = match manifest.start_time {

@@ -268,6 +268,23 @@ impl FixedUrlRuns {
             || state.now_us - self.stored_us >= state.target_duration_us;
     }
 
+    /// Returns the source and the start of another run, if the track of the request `id` continues there from
+    /// its latest fragment on. A decoder must be able to start at that one.
+    pub fn regroup_track(
+        &mut self,
+        id: u64,
+        fragment: &Fragment,
+        process_id: u64,
+    ) -> Option<(String, i64)> {
+        let sender_id = self.requests.get(&id)?.sender?;
+        let sender = self.state.senders.get(&sender_id)?;
+        (sender.timeline.last.start_us == fragment.start_us).then_some(())?;
+        let run = self.state.regroup_sender(sender_id, process_id)?;
+        self.is_changed = true;
+        let run = &self.state.runs[&run];
+        Some((run.source.clone(), run.began_at_us))
+    }
+
     pub fn close_request(&mut self, id: u64) {
         if let Some(request) = self.requests.get_mut(&id) {
             (request.is_closed, request.is_waiting) = (true, false);

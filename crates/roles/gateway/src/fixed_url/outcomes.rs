@@ -4,7 +4,7 @@ use super::{
     clock::{Arrival, Clock, JITTER_US},
     fit::Request,
     grouping::Group,
-    state::{Id, Run, Sender, State},
+    state::{Id, Sender, State},
     timeline::Timeline,
 };
 
@@ -259,16 +259,8 @@ impl State {
             Group::Wait => return Outcome::Wait,
             Group::Existing { run, shift_us } => (run, shift_us),
             Group::New => {
-                let run = Run {
-                    source: format!("{process_id:016x}-{}", self.last_id + 1),
-                    began_at_us: sender.opened_at_us.min(request.arrived_at_us),
-                    opened_us,
-                    declarations: self.list_unclaimed_declarations(opened_us),
-                    manifests: Vec::new(),
-                };
-                let run_id = self.allocate_id();
-                self.runs.insert(run_id, run);
-                (run_id, 0)
+                let began_at_us = sender.opened_at_us.min(request.arrived_at_us);
+                (self.add_run(began_at_us, opened_us, process_id), 0)
             }
         };
         let is_replaced = |other: &&mut Sender| other.run == Some(run) && other.track == track;

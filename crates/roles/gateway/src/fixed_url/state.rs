@@ -132,6 +132,19 @@ impl State {
         id
     }
 
+    pub fn add_run(&mut self, began_at_us: i64, opened_us: i64, process_id: u64) -> Id {
+        let id = self.allocate_id();
+        let run = Run {
+            source: format!("{process_id:016x}-{id}"),
+            began_at_us,
+            opened_us,
+            declarations: self.list_unclaimed_declarations(opened_us),
+            manifests: Vec::new(),
+        };
+        self.runs.insert(id, run);
+        id
+    }
+
     pub fn get_sender_mut(&mut self, id: Id) -> &mut Sender {
         (self.senders.get_mut(&id)).expect("a decision names a known sender")
     }

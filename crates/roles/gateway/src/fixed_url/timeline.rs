@@ -110,6 +110,12 @@ impl Position {
                 .contains(&(previous.end_us - self.start_us))
     }
 
+    /// Whether fragments like `earlier` can fill the time from it up to this one, by the `mfhd` numbers.
+    pub fn is_numbered_after(&self, earlier: &Self) -> bool {
+        let count = (self.sequence_number - earlier.sequence_number - 1).max(0);
+        count.saturating_mul(earlier.get_duration_us()) / 2 <= self.start_us - earlier.start_us
+    }
+
     /// Whether both have other samples for one time, so that two encoders have sent them.
     pub fn contests(&self, other: &Self) -> bool {
         let duration_us = self.get_duration_us().min(other.get_duration_us());

@@ -95,6 +95,7 @@ fn media_of_both_sides_of_a_step_is_published_once_and_in_order() {
         2_000_012_461,
         2_000_014_979,
         2_100_006_422,
+        2_200_009_385,
     ]);
 }
 
@@ -128,6 +129,8 @@ fn standby_with_more_tracks_takes_over_in_time() {
         2_000_011_737,
         2_000_014_687,
         2_100_007_461,
+        2_200_002_239,
+        2_200_005_292,
     ]);
 }
 
@@ -172,9 +175,34 @@ fn overlapping_faults_at_a_fixed_url_confuse_no_runs() {
         95, 340, 494, 679, 760, 1369, 1500, 1801, 1802, 2222, 2306, 2336, 2402, 2413, 2706, 2794,
         2940, 3482, 3625, 3974, 100_046, 100_120, 100_484, 101_079, 102_089, 102_090, 102_534,
         102_688, 103_868, 200_856, 201_104, 202_089, 204_303, 204_631, 205_975, 500_194, 501_975,
-        503_350, 503_827, 504_864, 506_543, 506_705, 510_554, 511_281,
+        503_350, 503_827, 504_864, 506_543, 506_705, 510_554, 511_281, 4188, 4210, 5422, 8407,
+        10_722, 12_975, 14_680, 18_013, 18_958, 22_195, 23_619, 23_884, 27_146, 34_707, 37_698,
+        37_756, 43_615,
     ];
     assert_safety_at_a_fixed_url(&seeds);
+}
+
+/// In each, one of several candidates was left after a series of refusals, and was the wrong one.
+#[test]
+fn requests_in_doubt_at_a_fixed_url_stay_refused() {
+    assert_safety_at_a_fixed_url(&[
+        7_000_614, 7_000_796, 7_001_009, 7_003_353, 7_003_438, 7_003_717, 7_004_249,
+    ]);
+}
+
+/// In each, the tracks of a run begin in different sources.
+#[test]
+fn all_tracks_of_an_encoder_at_a_fixed_url_are_published_in_the_end() {
+    for seed in [8_004_283, 8_004_489, 8_005_272] {
+        let scenario = Scenario::generate(seed, false);
+        let history = world::run_scenario(&scenario, seed, false);
+        let final_us = scenario.end_us - 2 * scenario.segment_us..scenario.end_us;
+        let live_tracks = history.timelines.values().filter(|entries| {
+            (entries.iter()).any(|entry| entry.media.is_some() && final_us.contains(&entry.time_us))
+        });
+        assert_eq!(live_tracks.count(), 2, "{seed}");
+        assert_safety_at_a_fixed_url(&[seed]);
+    }
 }
 
 #[test]
@@ -186,8 +214,7 @@ fn copies_of_a_run_on_two_gateways_repeat_nothing() {
 #[ignore = "some of these seeds give wrong or repeated media: see G4 in docs/known-issues.md"]
 fn known_failures_at_a_fixed_url_confuse_no_runs() {
     assert_safety_at_a_fixed_url(&[
-        4188, 4210, 4230, 5422, 8407, 10_722, 12_975, 14_680, 18_013, 18_958, 22_195, 23_619,
-        23_884, 27_146, 34_707, 37_698, 37_756, 43_615, 48_287,
+        4230, 48_287, 7_000_821, 7_002_818, 7_006_057, 7_006_083, 7_006_733,
     ]);
 }
 

@@ -209,6 +209,7 @@ impl StreamSources {
         }
         if request.sent_at_us >= report.sent_at_us {
             (report.sent_at_us, report.is_idle) = (request.sent_at_us, request.is_idle);
+            report.has_new_section = request.has_new_section && rule_version >= RuleVersion::V4;
         }
     }
 }

@@ -100,6 +100,9 @@ pub struct GatewayReport {
     /// When the gateway last returned, or its backlog last shrank, and the backlog's largest age since.
     #[serde(skip_serializing_if = "Option::is_none")]
     drain_us: Option<(i64, i64)>,
+    /// See [`AppendRequest::has_new_section`].
+    #[serde(skip_serializing_if = "livetier_encoding::is_default")]
+    has_new_section: bool,
 }
 
 impl Sequencer {

@@ -43,6 +43,9 @@ pub struct AppendRequest {
     pub complete_at_us: i64,
     /// The sender has no media and no running encoder for `stream`, and stops its heartbeats.
     pub is_idle: bool,
+    /// The sender has just received an initialization section for video that `stream` does not use yet.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_new_section: bool,
     /// The run's earlier media was published through the parts API.
     pub continues_stream: bool,
     /// An earlier reply had [`SourceState::Selected`].

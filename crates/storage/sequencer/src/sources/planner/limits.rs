@@ -30,6 +30,9 @@ const INPUT_TIMEOUT_US: i64 = 5_000_000;
 const MAX_MARK_INTERVAL_US: i64 = 10_000_000;
 const MAX_SAMPLED_PARTS: usize = 400;
 const MAX_SAMPLED_INTERVALS: usize = 5;
+/// The part target rises if this many segments together are listed too short by over [`MAX_UNLISTED_US`].
+const MAX_COMPARED_SEGMENTS: usize = 64;
+const MAX_UNLISTED_US: i64 = 1_000_000;
 /// Up to this many segments, one that does not fit shows that the first was untypically short.
 const PROVISIONAL_SEGMENT_COUNT: u64 = 4;
 
@@ -275,6 +278,11 @@ impl Planner<'_> {
         }
         required.target_duration_s = required.target_duration_s.max(limits.target_duration_s);
         required.part_target_us = required.part_target_us.max(limits.part_target_us);
+        // A segment that the audio has begun can no longer start the period of the video's new section.
+        let mut reports =
+            (source.gateways.iter()).filter_map(|name| self.inputs.entry.gateways.get(name));
+        let expects_section =
+            reports.any(|report| report.has_new_section && self.inputs.is_reporting(report));
         let mut actions =
             Vec::from_iter((required != limits).then_some(Action::SetLimits(required)));
         if segment_us != current_us {
@@ -285,12 +293,13 @@ impl Planner<'_> {
                 tolerates_overlaps: rules.tolerates_overlaps,
                 ..create_rules(source, segment_us)
             }));
-        } else if (rules.awaits_video || !rules.follows_scene_cuts)
+        } else if (rules.awaits_video || expects_section || !rules.follows_scene_cuts)
             && self.inputs.is_running(source)
         {
-            let awaits_video = rules.awaits_video
-                && (self.state.discontinuity_pending
-                    || create_rules(source, segment_us).awaits_video);
+            let awaits_video = expects_section
+                || (rules.awaits_video
+                    && (self.state.discontinuity_pending
+                        || create_rules(source, segment_us).awaits_video));
             let revised = SegmentRules {
                 awaits_video,
                 follows_scene_cuts: true,
@@ -319,30 +328,34 @@ fn measure_segment_duration(
     durations_us.collect::<Option<Vec<_>>>()?.into_iter().max()
 }
 
-/// Returns the longest part of a video track whose last two segments are both listed too short. No
-/// part may be listed above the part target, and a frame cannot be cut.
+/// Returns the longest part of a video track whose segments keep being listed too short: the last two, or
+/// several recent ones by much. No part may be listed above the part target, and a frame cannot be cut.
 fn measure_unlisted_part_duration(grid: Grid, source: &Source) -> Option<i64> {
     let cursors = grid.publication.cursors.iter();
     let videos = cursors.filter(|(track, _)| grid.is_attached_video(**track));
     let durations_us = videos.filter_map(|(&track, cursor)| {
-        let mut segments = grid.stream.tracks[usize::from(track)]
-            .segments()
-            .iter()
-            .rev();
-        let [newest, previous, oldest] = [segments.next()?, segments.next()?, segments.next()?];
-        for (segment, next) in [(oldest, previous), (previous, newest)] {
-            let end_us = get_start_us(segment)? + i64::from(segment.duration_us);
-            if segment.header.discontinuity_sequence != next.header.discontinuity_sequence
-                || segment.is_gap()
-                || get_start_us(next)? - end_us <= FRAME_TOLERANCE_US
-            {
-                return None;
-            }
-        }
+        let segments = grid.stream.tracks[usize::from(track)].segments().iter();
+        let segments = (segments.rev().take(MAX_COMPARED_SEGMENTS))
+            .take_while(|segment| segment.header.msn >= grid.publication.first_msn);
+        let pairs = segments.clone().zip(segments.skip(1)).enumerate();
+        let short_segments = Vec::from_iter(pairs.filter_map(|(age, (next, segment))| {
+            let times_us = get_start_us(segment)?..get_start_us(next)?;
+            let unlisted_us = times_us.end - times_us.start - i64::from(segment.duration_us);
+            let is_short = segment.header.discontinuity_sequence
+                == next.header.discontinuity_sequence
+                && !segment.is_gap()
+                && unlisted_us > FRAME_TOLERANCE_US;
+            is_short.then_some((age, unlisted_us, times_us))
+        }));
+        let unlisted_us: i64 = short_segments.iter().map(|(_, time_us, _)| time_us).sum();
+        let &(second_age, ..) = short_segments.get(1)?;
+        (second_age == 1 || unlisted_us > MAX_UNLISTED_US).then_some(())?;
         let recording = source.tracks.get(&cursor.source_track)?;
-        let [start, end] = [get_start_us(oldest)?, get_start_us(newest)?]
-            .map(|time_us| recording.find_index_after(time_us - 1));
-        let parts = recording.parts.range(start..end);
+        let parts = short_segments.iter().flat_map(|(.., times_us)| {
+            let [start, end] = [times_us.start, times_us.end]
+                .map(|time_us| recording.find_index_after(time_us - 1));
+            recording.parts.range(start..end.max(start))
+        });
         parts.map(SourcePart::duration_us).max()
     });
     let part_target_us = grid.stream.definition.part_target_us() as i64;

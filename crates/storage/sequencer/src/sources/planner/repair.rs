@@ -64,7 +64,8 @@ impl Planner<'_> {
                     if (self.inputs).has_waited(source, part.arrived_at_us, TRACK_DISCOVERY_US)
                         && !self.is_suspended(&action)
                     {
-                        return Some(action.into());
+                        // The track may wait for video whose break puts a discontinuity at this boundary.
+                        return self.filter_decision(breaks).or(Some(action.into()));
                     }
                 }
                 Some((part, step)) => {

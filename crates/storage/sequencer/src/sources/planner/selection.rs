@@ -497,12 +497,14 @@ impl<'a> Planner<'a> {
 }
 
 fn compare_starts(left: &Start, right: &Start) -> Ordering {
-    if [left.relation, right.relation] == [Relation::Restart; 2] {
+    if [left.relation, right.relation] == [Relation::Restart; 2]
+        || left.source.compare_generations(right.source).is_some()
+    {
         return left.source.compare_order(right.source);
     }
     let get_rank = |start: &Start| match start.relation {
         Relation::SameTimeline if start.start_us >= MIN_EPOCH_TIME_US => (0, start.start_us),
-        Relation::Restart => (1, start.source.started_at_us),
+        Relation::Restart if start.source.generation <= 0 => (1, start.source.started_at_us),
         _ => (1, start.captured_at_us),
     };
     get_rank(left).cmp(&get_rank(right))

@@ -48,7 +48,7 @@ impl Inputs<'_> {
         };
         let highest_us = reports.clone().map(get_time_us).max().unwrap_or(now_us);
         let awaited = reports.filter(|report| {
-            now_us - report.received_at_us <= REPORT_TIMEOUT_US
+            self.is_reporting(report)
                 || (self.is_reconnecting()
                     && report.received_at_us >= self.entry.unreachable_at_us - REPORT_TIMEOUT_US)
         });
@@ -89,7 +89,11 @@ impl Inputs<'_> {
     /// Whether a gateway of `source` still sends requests.
     pub(super) fn has_reporting_gateway(&self, source: &Source) -> bool {
         let mut reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
-        reports.any(|report| self.clocks.now_us - report.received_at_us <= REPORT_TIMEOUT_US)
+        reports.any(|report| self.is_reporting(report))
+    }
+
+    pub(super) fn is_reporting(&self, report: &GatewayReport) -> bool {
+        self.clocks.now_us - report.received_at_us <= REPORT_TIMEOUT_US
     }
 
     /// Whether the origins have only just become reachable for the stream's gateways.
@@ -155,24 +159,19 @@ impl Inputs<'_> {
             .take_while(|(pause_us, _)| *pause_us >= -CLOCK_TOLERANCE_US)
             .filter_map(|(pause_us, duration_us)| (2 * pause_us > duration_us).then_some(pause_us));
         let pauses_us = Vec::from_iter(pauses_us.take(2));
-        let steady_us = pauses_us
-            .first_chunk()
-            .map_or(0, |&[newer_us, older_us]| newer_us.min(older_us));
+        let steady_us = match pauses_us[..] {
+            [newer_us, older_us] => newer_us.min(older_us),
+            // The segments of an encoder that has only just started can be longer than the stream's.
+            _ => (recording.measure_burst_us().unwrap_or(0)).min(2 * self.max_segment_us),
+        };
         (longest_us.min(self.max_segment_us))
             .max(fragment_us)
             .max(steady_us.min(MAX_SEGMENT_US))
     }
 
-    /// The encoder's segments can be longer than the stream's, and it may have uploaded only one yet.
     pub(super) fn is_running(&self, source: &Source) -> bool {
-        let bursts_us = source
-            .tracks
-            .values()
-            .filter_map(Recording::measure_burst_us);
-        let burst_us = bursts_us.max().unwrap_or(0).min(2 * self.max_segment_us);
-        let timeout_us =
-            self.get_interval_us(source).max(burst_us) + source.get_takeover_delay_us();
-        source.get_last_arrival_us() >= Some(self.clocks.now_us - timeout_us)
+        source.get_last_arrival_us()
+            >= Some(self.clocks.now_us - self.get_timeout_us(source, source))
     }
 
     /// Returns how long `source` may be silent before `successor` replaces it.

@@ -195,6 +195,8 @@ fn announced_break_can_be_cancelled_moved_or_corrected() {
 fn other_messages_are_refused_at_their_limit_and_leave_room_for_breaks() {
     let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..8000)]);
     fixture.run_until(4 * SECOND);
+    let name = fixture.get_stream().name.clone();
+    assert_eq!(fixture.sequencer.describe_event_limit(&name), None);
     let mut send_event = |id, kind| {
         let event = create_event((4000, 5000), &[(id, kind, 0)]);
         send_events(&mut fixture, create_event_upload("A", vec![event]))
@@ -209,6 +211,8 @@ fn other_messages_are_refused_at_their_limit_and_leave_room_for_breaks() {
         newest.event.content.get_signal(),
         Some(SpliceSignal::Out(7))
     );
+    let limit = fixture.sequencer.describe_event_limit(&name).unwrap();
+    assert!(limit.contains("neither start nor end"), "{limit}");
 }
 
 #[test]

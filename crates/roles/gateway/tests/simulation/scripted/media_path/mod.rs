@@ -1,6 +1,7 @@
 //! A scripted encoder with irregular timestamps, and what the real planner publishes of it.
 
 mod confirmation;
+mod sections;
 mod steps;
 
 use std::collections::HashSet;

@@ -285,6 +285,30 @@ fn segments_of_long_frames_are_listed_with_their_duration() {
     assert_eq!(Vec::from_iter(durations_ms), [2000; 6]);
 }
 
+#[test]
+fn part_target_rises_only_if_long_frames_recur() {
+    for long_segments in [&[4][..], &[4, 7, 10]] {
+        let mut chunks = plan_chunks(12, [1, 16]);
+        let is_paused =
+            |chunk: &Chunk| chunk.track == VIDEO && long_segments.contains(&chunk.segment);
+        chunks.retain(|chunk| !is_paused(chunk) || chunk.samples[0].index % 60 <= 20);
+        for chunk in &mut chunks {
+            if is_paused(chunk) && chunk.samples[0].index % 60 == 20 {
+                chunk.header.sample_ticks *= 40;
+                chunk.sent_at_us += 1_300_000;
+            }
+        }
+        let mut fixture = start_gateway(NAMED);
+        send_chunks_with(&mut fixture, NAMED, &chunks, |_, _| {});
+        let timeline = fixture.origins.sequencer.timeline();
+        let stream = timeline.find_stream(STREAM_NAME).unwrap();
+        let is_raised = stream.definition.part_target_us() > 1_000_000;
+        assert_eq!(is_raised, long_segments.len() > 1);
+        let segment = stream.tracks[VIDEO].get_segment(9).unwrap();
+        assert_eq!(segment.duration_us / 1000, 2000);
+    }
+}
+
 /// These have a step or an overlap together with a burst, a stall or a track that starts late.
 #[test]
 fn seeds_that_have_confused_the_sides_of_a_step_pass() {
