@@ -23,6 +23,8 @@ use crate::{ConnectionInfo, Handler, Limits, Rejection, RequestId, Responder, St
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// A client that has left looks like one that has closed only its sending side.
 const MAX_HALF_CLOSED_CONNECTIONS: usize = 64;
+/// Enough for the most requests that a connection can have open. Any that stay unread would wait for a second deadline.
+const MAX_READS_PER_TURN: usize = 4;
 const MAX_EVENTS_PER_TURN: usize = 1024;
 const MAX_COMMANDS_PER_TURN: usize = 1024;
 
@@ -117,6 +119,9 @@ impl<H: Handler> Worker<H> {
             self.table
                 .scheduler
                 .record_sleep(start, self.table.step_time);
+        }
+        for event in events.iter() {
+            self.table.prefetch_slot(event.token().0);
         }
         for event in events.iter() {
             let Token(index) = event.token();
@@ -264,8 +269,10 @@ impl<H: Handler> Worker<H> {
 
     fn serve_turn(&mut self, turn: Turn) {
         let index = turn.index;
+        prefetch_value(&self.handler_states[index]);
         self.table.slots[index].connection.prefetch_state();
-        if let Some(next_index) = self.table.scheduler.peek_next_index() {
+        let next_index = self.table.scheduler.predict_next_index();
+        if let Some(next_index) = next_index {
             prefetch_value(&self.handler_states[next_index]);
             self.table.prefetch_slot(next_index);
         }
@@ -276,6 +283,10 @@ impl<H: Handler> Worker<H> {
         } else {
             self.serve_connection(turn, &mut report)
         };
+        // The next slot has arrived by now, so the state to which it points can follow.
+        if let Some(slot) = next_index.and_then(|next_index| self.table.slots.get_mut(next_index)) {
+            slot.connection.prefetch_state();
+        }
         report.sent_bytes = self.buffers.write.sent_bytes - sent_bytes_before;
         if let Some(state) = &mut self.handler_states[index] {
             self.handler.record_sent_bytes(state, report.sent_bytes);
@@ -336,15 +347,34 @@ impl<H: Handler> Worker<H> {
         self.serve_connection(turn, report)
     }
 
-    /// Reads once, calls the handler for the new requests, and writes what `turn` allows.
+    /// Reads up to [`MAX_READS_PER_TURN`] times, and calls the handler for the new requests.
+    fn receive_requests(
+        &mut self,
+        index: usize,
+        report: &mut TurnReport,
+    ) -> Result<(), CloseReason> {
+        for _ in 0..MAX_READS_PER_TURN {
+            let slot = &mut self.table.slots[index];
+            let (connection_id, result) = (slot.id, slot.connection.receive(&mut self.buffers));
+            let (mut open_count, has_unread_input) = (0, slot.connection.has_unread_input());
+            slot.connection.session.visit_exchanges(|_| open_count += 1);
+            self.table.scheduler.record_open_requests(index, open_count);
+            let request_count = self.buffers.context.requests.len();
+            report.request_count += request_count;
+            self.dispatch_requests(index);
+            self.notify_handler(connection_id);
+            if result.is_err() || !has_unread_input || request_count == 0 {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the new requests, and writes what `turn` allows.
     fn serve_connection(&mut self, turn: Turn, report: &mut TurnReport) -> Result<(), CloseReason> {
-        let slot = &mut self.table.slots[turn.index];
-        let connection_id = slot.id;
-        let was_half_closed = slot.connection.is_half_closed();
-        let receive_result = slot.connection.receive(&mut self.buffers);
-        report.request_count = self.buffers.context.requests.len();
-        self.dispatch_requests(turn.index);
-        self.notify_handler(connection_id);
+        let slot = &self.table.slots[turn.index];
+        let (connection_id, was_half_closed) = (slot.id, slot.connection.is_half_closed());
+        let receive_result = self.receive_requests(turn.index, report);
 
         let kind = self.table.scheduler.get_write_kind(turn);
         let connection = &mut self.table.slots[turn.index].connection;
