@@ -121,10 +121,13 @@ impl Inputs<'_> {
 
     /// Returns the longest expected time between two appends to a track of `source`.
     pub(super) fn get_interval_us(&self, source: &Source) -> i64 {
-        let intervals_us = source
-            .tracks
-            .values()
-            .map(|track| self.get_track_interval_us(track));
+        let intervals_us = source.tracks.values().map(|track| {
+            // The segments of an encoder that has only just started can be longer than the stream's.
+            let burst_us = (track.measure_burst_us())
+                .filter(|&time_us| time_us > self.max_segment_us && track.list_pauses().len() < 2)
+                .map_or(0, |time_us| time_us.min(2 * self.max_segment_us));
+            self.get_track_interval_us(track).max(burst_us)
+        });
         intervals_us.max().unwrap_or(0)
     }
 
@@ -147,23 +150,8 @@ impl Inputs<'_> {
             longest_us = longest_us.max(part.arrived_at_us - part.start_us - least_delay_us);
         }
         // Bursts of several segments count if the two latest pauses between them agree.
-        let parts = recording.parts.iter().rev().take(MAX_BURST_PARTS);
-        let pauses_us = (parts.clone().zip(parts.skip(1)))
-            .map(|(part, previous)| {
-                (
-                    part.arrived_at_us - previous.arrived_at_us,
-                    part.duration_us(),
-                )
-            })
-            // A late request that has filled a hole is no burst.
-            .take_while(|(pause_us, _)| *pause_us >= -CLOCK_TOLERANCE_US)
-            .filter_map(|(pause_us, duration_us)| (2 * pause_us > duration_us).then_some(pause_us));
-        let pauses_us = Vec::from_iter(pauses_us.take(2));
-        let steady_us = match pauses_us[..] {
-            [newer_us, older_us] => newer_us.min(older_us),
-            // The segments of an encoder that has only just started can be longer than the stream's.
-            _ => (recording.measure_burst_us().unwrap_or(0)).min(2 * self.max_segment_us),
-        };
+        let steady_us = (recording.list_pauses().first_chunk())
+            .map_or(0, |&[newer_us, older_us]| newer_us.min(older_us));
         (longest_us.min(self.max_segment_us))
             .max(fragment_us)
             .max(steady_us.min(MAX_SEGMENT_US))
@@ -369,6 +357,22 @@ impl Source {
 }
 
 impl Recording {
+    /// Lists the two latest pauses between requests, newest first.
+    fn list_pauses(&self) -> Vec<i64> {
+        let parts = self.parts.iter().rev().take(MAX_BURST_PARTS);
+        let pauses_us = (parts.clone().zip(parts.skip(1)))
+            .map(|(part, previous)| {
+                (
+                    part.arrived_at_us - previous.arrived_at_us,
+                    part.duration_us(),
+                )
+            })
+            // A late request that has filled a hole is no burst.
+            .take_while(|(pause_us, _)| *pause_us >= -CLOCK_TOLERANCE_US)
+            .filter_map(|(pause_us, duration_us)| (2 * pause_us > duration_us).then_some(pause_us));
+        pauses_us.take(2).collect()
+    }
+
     /// Returns the duration of the parts that have arrived together with the newest.
     fn measure_burst_us(&self) -> Option<i64> {
         let newest = self.parts.back()?;
