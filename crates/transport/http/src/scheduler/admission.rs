@@ -12,6 +12,8 @@ use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
 /// this share of the thread in its slowest recent moment, or the second share at its present speed.
 const SLOWEST_UTILIZATION: f64 = 0.96;
 const MAX_NEW_CLIENT_UTILIZATION: f64 = 0.93;
+/// Until somebody is refused, the share is at least this. A single slow moment would refuse audiences that fit.
+const MIN_FIRST_UTILIZATION: f64 = 0.8;
 /// While the processor is slower than it was, new clients may still replace those who leave, if they fit at
 /// all. The limit is then the audience times this factor, but no more than the limit at which it was admitted.
 const RECENT_AUDIENCE_FACTOR: f64 = 1.02;
@@ -79,6 +81,8 @@ pub struct Admission {
     /// The active connections that were shed or refused, at the last sample.
     waiting_count: usize,
     pub shed_total: u64,
+    /// The share of the thread, at its present speed, up to which new clients are admitted.
+    utilization: f64,
     /// See [`RECENT_AUDIENCE_FACTOR`].
     recent_limit: usize,
     closed_until: Instant,
@@ -102,6 +106,7 @@ impl Admission {
             starting_count: 0,
             waiting_count: 0,
             shed_total: 0,
+            utilization: MAX_NEW_CLIENT_UTILIZATION,
             recent_limit: 0,
             closed_until: now,
             strict_until: now,
@@ -112,6 +117,15 @@ impl Admission {
             client_usage: 0,
             usage_period_start: now,
         }
+    }
+
+    fn update_utilization(&mut self, slowest_share: Option<f64>, now: Instant) {
+        let min_utilization = match now < self.strict_until {
+            true => 0.0,
+            false => MIN_FIRST_UTILIZATION,
+        };
+        self.utilization = (SLOWEST_UTILIZATION * slowest_share.unwrap_or(1.0))
+            .clamp(min_utilization, MAX_NEW_CLIENT_UTILIZATION);
     }
 
     /// Whether `client` keeps its seniority at its usage of the current period.
@@ -248,7 +262,7 @@ impl Scheduler {
             admitted_count: self.admission.admitted_count,
             admission_limit: self.compute_ordinary_limit(),
             is_full: !self.has_room(Applicant::New, false, now)
-                || self.meter.get_committed_share() >= self.get_new_client_utilization(),
+                || self.meter.get_committed_share() >= self.admission.utilization,
         }
     }
 
@@ -291,7 +305,9 @@ impl Scheduler {
             self.admission.usage_period_start = now;
         }
         let times = self.meter.finish_sample(established_count, admitted_count);
-        let limit = self.meter.compute_limit(self.get_new_client_utilization());
+        self.admission
+            .update_utilization(self.protection.slowest_share, now);
+        let limit = self.meter.compute_limit(self.admission.utilization);
         self.admission.recent_limit = (self.admission.recent_limit.max(limit.unwrap_or(0)))
             .min((RECENT_AUDIENCE_FACTOR * admitted_count as f64) as usize);
         self.protection.record_delay(self.measure_delay(now));
@@ -401,12 +417,6 @@ impl Scheduler {
         }
     }
 
-    /// Returns the share of the thread, at its present speed, up to which new clients are admitted.
-    fn get_new_client_utilization(&self) -> f64 {
-        (SLOWEST_UTILIZATION * self.protection.slowest_share.unwrap_or(1.0))
-            .min(MAX_NEW_CLIENT_UTILIZATION)
-    }
-
     fn count_waiting_arrivals(&self) -> usize {
         (self.queues).count_members(&[Class::Arrival, Class::ExpectedHandshake, Class::Handshake])
     }
@@ -422,11 +432,12 @@ impl Scheduler {
                 return limit.is_none_or(|limit| admission.admitted_count < limit);
             }
             _ if now < admission.strict_until.min(admission.late_until) => return false,
-            (Applicant::Resuming, true) => self
-                .compute_strict_limit(self.get_new_client_utilization() + RETURNING_CLIENT_SURPLUS),
+            (Applicant::Resuming, true) => {
+                self.compute_strict_limit(self.admission.utilization + RETURNING_CLIENT_SURPLUS)
+            }
             (Applicant::New, _) if self.is_in_surge(now) => return false,
             (Applicant::New, _) if now < admission.strict_until => {
-                self.compute_strict_limit(self.get_new_client_utilization() - WAITING_CLIENT_MARGIN)
+                self.compute_strict_limit(self.admission.utilization - WAITING_CLIENT_MARGIN)
             }
             // A queue that does not fit would fill every peak of the limit, so the strict one starts at once.
             (Applicant::New, _) => (self.compute_ordinary_limit())
@@ -439,9 +450,7 @@ impl Scheduler {
     /// Returns the limit for new clients while nobody is being refused.
     fn compute_ordinary_limit(&self) -> Option<usize> {
         let full_limit = self.meter.compute_limit(RESUMING_CLIENT_UTILIZATION)?;
-        let limit = self
-            .meter
-            .compute_limit(self.get_new_client_utilization())?;
+        let limit = self.meter.compute_limit(self.admission.utilization)?;
         let limit = limit.max(full_limit.min(self.admission.recent_limit));
         Some(match self.protection.limit {
             Some(protected_limit) if self.meter.get_link_utilization() > MIN_LINK_UTILIZATION => {
@@ -459,9 +468,7 @@ impl Scheduler {
             waiting_count,
             ..
         } = self.admission;
-        let ordinary_limit = self
-            .meter
-            .compute_limit(self.get_new_client_utilization())?;
+        let ordinary_limit = self.meter.compute_limit(self.admission.utilization)?;
         if admitted_count + waiting_count < ordinary_limit && !self.protection.has_shortage() {
             return Some(ordinary_limit);
         }
@@ -479,7 +486,7 @@ impl Scheduler {
             ..
         } = self.admission;
         self.meter
-            .compute_limit(self.get_new_client_utilization())
+            .compute_limit(self.admission.utilization)
             .is_none_or(|limit| {
                 let max_starting_count = match is_retry {
                     true => {
