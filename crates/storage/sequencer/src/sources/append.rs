@@ -161,7 +161,7 @@ impl StreamSources {
             recording.numbering = Some(Numbering::add_position(recording.numbering, position));
         }
         if let Some(description) = &append.description {
-            recording.description.clone_from(description);
+            recording.description = rule_version.restrict_description(description);
         }
         if is_new {
             let source = self.sources.entry(request.source.clone());
@@ -209,6 +209,7 @@ impl StreamSources {
         }
         if request.sent_at_us >= report.sent_at_us {
             (report.sent_at_us, report.is_idle) = (request.sent_at_us, request.is_idle);
+            report.has_new_section = request.has_new_section && rule_version >= RuleVersion::V4;
         }
     }
 }
