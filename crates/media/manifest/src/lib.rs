@@ -30,7 +30,8 @@ mod subtitles;
 
 pub use clip::{Clip, ClipEnd, ClipError, TimeRange};
 pub use dash::{
-    DASH_DURATION_PARAMETER, DashOptions, DurationRequest, get_dash_version, render_dash_manifest,
+    DASH_DURATION_PARAMETER, DashOptions, DurationRequest, count_replay_periods, get_dash_version,
+    render_dash_manifest,
 };
 pub use document::{Document, Encoding};
 pub use extent::{Extent, PART_WINDOW, PlaylistRequest, SKIP_BOUNDARY, Span};

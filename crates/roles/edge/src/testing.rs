@@ -163,7 +163,7 @@ impl ManualEdge {
             range: None,
             accepts_gzip: false,
             accepts_brotli: false,
-            is_gstreamer: false,
+            user_agent: Default::default(),
             cmcd_headers: "",
             extra_headers: Default::default(),
         };

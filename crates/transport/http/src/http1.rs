@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::batch::Batch;
 use crate::exchange::{Exchange, Phase};
-use crate::request::{RawRequest, accepts_coding, append_to_list, is_gstreamer};
+use crate::request::{RawRequest, UserAgent, accepts_coding, append_to_list};
 use crate::session::{MAX_HEAD_BYTES, SessionContext, SlowReader};
 use crate::{ExtraHeader, Limits, Method, Rejection};
 
@@ -178,7 +178,7 @@ impl Session {
             extra_headers: &context.extra_headers,
             accepts_gzip: fields.accepts_gzip,
             accepts_brotli: fields.accepts_brotli,
-            is_gstreamer: fields.is_gstreamer,
+            user_agent: fields.user_agent,
         })?;
         // A request body is never parsed, so closing is what prevents request smuggling.
         self.is_last_request = fields.has_body
@@ -242,7 +242,7 @@ struct Fields<'a> {
     range: Option<&'a [u8]>,
     accepts_gzip: bool,
     accepts_brotli: bool,
-    is_gstreamer: bool,
+    user_agent: UserAgent,
     cmcd_headers: Vec<u8>,
     has_body: bool,
     requests_close: bool,
@@ -267,7 +267,7 @@ impl<'a> Fields<'a> {
                 fields.accepts_gzip |= accepts_coding(value, b"gzip");
                 fields.accepts_brotli |= accepts_coding(value, b"br");
             } else if name.eq_ignore_ascii_case("user-agent") {
-                fields.is_gstreamer = is_gstreamer(value);
+                fields.user_agent = UserAgent::parse(value);
             } else if name.eq_ignore_ascii_case("content-length") {
                 fields.has_body |= value != b"0";
             } else if name.eq_ignore_ascii_case("transfer-encoding") {

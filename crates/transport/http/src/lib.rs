@@ -41,7 +41,7 @@ pub use handler::{
 pub use http::{HeaderName, HeaderValue, StatusCode, header};
 pub use limits::Limits;
 pub use rejection::Rejection;
-pub use request::{Method, Request, RequestId};
+pub use request::{Method, Request, RequestId, UserAgent};
 pub use response::{Chunk, HeadRewrite, ResponseHead};
 pub use server::{Mailbox, Server, ServerConfig, Statistics};
 pub use tls::{SharedTicketer, TicketSecret, TlsConfig};

@@ -40,8 +40,7 @@ pub struct Request<'a> {
     pub accepts_gzip: bool,
     /// `Accept-Encoding` allows Brotli.
     pub accepts_brotli: bool,
-    /// Whether `User-Agent` names GStreamer.
-    pub is_gstreamer: bool,
+    pub user_agent: UserAgent,
     /// The values of the `CMCD-*` headers (CTA-5004), joined by commas. Empty if there are none, or
     /// if they are not printable ASCII.
     pub cmcd_headers: &'a str,
@@ -72,7 +71,7 @@ pub struct RawRequest<'a> {
     pub extra_headers: &'a [u8],
     pub accepts_gzip: bool,
     pub accepts_brotli: bool,
-    pub is_gstreamer: bool,
+    pub user_agent: UserAgent,
 }
 
 /// The requests of one read. They are stored apart from their connection, so that the handler can
@@ -96,7 +95,7 @@ struct QueuedRequest {
     extra_headers: Range<usize>,
     accepts_gzip: bool,
     accepts_brotli: bool,
-    is_gstreamer: bool,
+    user_agent: UserAgent,
 }
 
 impl RequestQueue {
@@ -112,7 +111,7 @@ impl RequestQueue {
             extra_headers,
             accepts_gzip,
             accepts_brotli,
-            is_gstreamer,
+            user_agent,
         } = *request;
         if !(target.starts_with(b"/") || (target == b"*" && method == Method::Options)) {
             return Err(Rejection::MalformedRequest);
@@ -133,7 +132,7 @@ impl RequestQueue {
             extra_headers: extra_start..extra_start + extra_headers.len(),
             accepts_gzip,
             accepts_brotli,
-            is_gstreamer,
+            user_agent,
         };
         if !extra_headers.is_empty() {
             self.extra_headers.extend_from_slice(extra_headers);
@@ -162,7 +161,7 @@ impl RequestQueue {
                 range: request.range.clone().map(|range| &self.text[range]),
                 accepts_gzip: request.accepts_gzip,
                 accepts_brotli: request.accepts_brotli,
-                is_gstreamer: request.is_gstreamer,
+                user_agent: request.user_agent,
                 cmcd_headers: &self.text[request.cmcd_headers.clone()],
                 extra_headers: ExtraHeaders(&self.extra_headers[request.extra_headers.clone()]),
             }
@@ -208,9 +207,23 @@ pub fn all_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
         .fold(true, |result, &byte| result & predicate(byte))
 }
 
-/// Whether a `User-Agent` value is that of GStreamer's HTTP source.
-pub fn is_gstreamer(value: &[u8]) -> bool {
-    value.starts_with(b"GStreamer")
+/// The clients that get responses of their own, by their `User-Agent`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum UserAgent {
+    #[default]
+    Other,
+    GStreamer,
+    Ffmpeg,
+}
+
+impl UserAgent {
+    pub(crate) fn parse(value: &[u8]) -> Self {
+        match value {
+            _ if value.starts_with(b"GStreamer") => Self::GStreamer,
+            _ if value.starts_with(b"Lavf/") => Self::Ffmpeg,
+            _ => Self::Other,
+        }
+    }
 }
 
 /// Whether an `Accept-Encoding` value lists the coding `name` with a weight above zero.

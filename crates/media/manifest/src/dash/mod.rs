@@ -78,6 +78,7 @@ pub struct DashOptions<'a> {
 #[derive(Debug)]
 pub(crate) struct RenderedPeriods {
     text: Arc<Fragment>,
+    count: usize,
     /// The date of the oldest listed segment.
     first_date_us: Option<i64>,
     /// The end of the listed segments, of which the last may still grow.
@@ -105,12 +106,10 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         false if options.reads_live_timeline => Presentation::Live,
         false => Presentation::LiveWithoutTimeline,
     };
-    let periods = stream.dash_periods[presentation as usize][recovery as usize]
-        .get_or_init(|| render_periods(stream, presentation, recovery));
     let writer = ManifestWriter {
         stream,
         options,
-        periods: periods.as_ref()?,
+        periods: get_periods(stream, presentation, recovery)?,
         segment_duration_us,
         is_static: is_replay
             || (stream.ended && options.has_seen_end && options.duration != DurationRequest::First),
@@ -130,6 +129,24 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
     ]))
 }
 
+/// Counts the periods in the static manifest of `stream`. It has none before its end, or while its
+/// history is loading.
+pub fn count_replay_periods(stream: &StreamListing) -> usize {
+    let periods = (stream.ended && !stream.is_missing_history())
+        .then(|| get_periods(stream, Presentation::Replay, Recovery::None));
+    periods.flatten().map_or(0, |periods| periods.count)
+}
+
+fn get_periods(
+    stream: &StreamListing,
+    presentation: Presentation,
+    recovery: Recovery,
+) -> Option<&RenderedPeriods> {
+    stream.dash_periods[presentation as usize][recovery as usize]
+        .get_or_init(|| render_periods(stream, presentation, recovery))
+        .as_ref()
+}
+
 fn render_periods(
     stream: &StreamListing,
     presentation: Presentation,
@@ -141,6 +158,7 @@ fn render_periods(
         let period = periods::find_expired_period(stream)?;
         write_period_start(&mut text, stream, &period, None);
         return Some(RenderedPeriods {
+            count: 1,
             first_date_us: None,
             end_us: period.end_us(),
             common_end_us: period.end_us(),
@@ -163,6 +181,7 @@ fn render_periods(
     let first_entries =
         (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
     Some(RenderedPeriods {
+        count: periods.len(),
         first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
         end_us: last.end_us(),
         common_end_us: last.get_common_end_us(),

@@ -3,7 +3,7 @@
 
 use std::{rc::Rc, task::Poll, time::Instant};
 
-use livetier_http::{Method, Request, RequestId, Responder};
+use livetier_http::{Method, Request, RequestId, Responder, UserAgent};
 use livetier_manifest::{Encoding, MediaFile, MediaName, PlaylistRequest, RaisedLimits, TrackFile};
 use livetier_timeline::TrackId;
 
@@ -44,7 +44,7 @@ pub struct DeferredRequest {
     range: Option<String>,
     accepts_gzip: bool,
     accepts_brotli: bool,
-    is_gstreamer: bool,
+    user_agent: UserAgent,
     context: RequestContext,
 }
 
@@ -76,7 +76,7 @@ impl Worker {
             range: request.range.map(str::to_owned),
             accepts_gzip: request.accepts_gzip,
             accepts_brotli: request.accepts_brotli,
-            is_gstreamer: request.is_gstreamer,
+            user_agent: request.user_agent,
             context,
         };
         push_waiter(&mut self.deferred, deferred, |request| {
@@ -96,7 +96,7 @@ impl Worker {
                 range: deferred.range.as_deref(),
                 accepts_gzip: deferred.accepts_gzip,
                 accepts_brotli: deferred.accepts_brotli,
-                is_gstreamer: deferred.is_gstreamer,
+                user_agent: deferred.user_agent,
                 cmcd_headers: "",
                 extra_headers: Default::default(),
             };

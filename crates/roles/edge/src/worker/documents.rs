@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use livetier_http::Request;
+use livetier_http::{Request, UserAgent};
 use livetier_manifest::{
     Clip, ClipError, DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document,
-    DurationRequest, Encoding, Span, StreamListing, get_dash_version, parse_identifier,
-    render_dash_manifest, render_multivariant_playlist,
+    DurationRequest, Encoding, Span, StreamListing, count_replay_periods, get_dash_version,
+    parse_identifier, render_dash_manifest, render_multivariant_playlist,
 };
 
 use crate::{
@@ -71,6 +71,11 @@ impl DocumentRequest<'_> {
         if kind == DocumentKind::Dash && self.should_hold_dash() {
             return Ok(None);
         }
+        if kind == DocumentKind::Dash
+            && let Some(redirect) = self.redirect_ffmpeg()
+        {
+            return Ok(Some(redirect));
+        }
         let stream_path = match self.token {
             Some(token) => format!("/t/{token}/live/{}/", self.stream.name),
             None => format!("/live/{}/", self.stream.name),
@@ -114,6 +119,16 @@ impl DocumentRequest<'_> {
                 ))
             }
         })
+    }
+
+    /// ffmpeg would read only one period of a finished manifest, and report success. It recognizes HLS by
+    /// its content.
+    fn redirect_ffmpeg(&self) -> Option<Response> {
+        let is_affected = self.request.user_agent == UserAgent::Ffmpeg
+            && !is_dash_reload(self.request)
+            && count_replay_periods(self.stream) > 1;
+        let location = is_affected.then(|| format!("dvr.m3u8?{}", self.request.query))?;
+        Some(Response::create_redirect(location.try_into().ok()?))
     }
 
     /// Returns `None` before the first part. Once all media has expired, only the wall clock is left.
@@ -177,7 +192,7 @@ impl DocumentRequest<'_> {
                 DASH_DURATION_PARAMETER,
             )),
             clock_us: self.read_clock_us().unwrap_or(0),
-            reads_live_timeline: !self.request.is_gstreamer,
+            reads_live_timeline: self.request.user_agent != UserAgent::GStreamer,
         };
         match render_dash_manifest(stream, options) {
             None if stream.ended && !stream.is_missing_history() => Err(Refusal::NotFound),

@@ -14,6 +14,7 @@ test_both_versions!(
     standard_location_gets_the_duration_before_the_manifest_turns_static,
     time_source_of_a_reloaded_manifest_runs_on_during_an_outage,
     gstreamer_gets_a_nominal_duration_while_the_stream_is_live,
+    ffmpeg_gets_hls_instead_of_a_finished_manifest_with_two_periods,
 );
 
 /// Returns the text between the first `prefix` and the next `terminator`.
@@ -165,4 +166,26 @@ async fn gstreamer_gets_a_nominal_duration_while_the_stream_is_live(version: Ver
             .await
             .contains("<SegmentTimeline>")
     );
+}
+
+async fn ffmpeg_gets_hls_instead_of_a_finished_manifest_with_two_periods(version: Version) {
+    for has_restart in [false, true] {
+        let edge = TestEdge::start(version, 12).await;
+        if has_restart {
+            let command = livetier_sequencer::Command::Discontinuity {
+                stream: "final".into(),
+                request_id: None,
+                writer: None,
+                explicit_gaps: false,
+            };
+            edge.upstream.apply_command(command).unwrap();
+        }
+        edge.publish_parts(12..24);
+        edge.end_stream();
+        let path = "/live/final/manifest.mpd?start=0";
+        assert!(edge.fetch_text(path).await.contains(r#"type="static""#));
+        let request = edge.build_request(path).header("user-agent", "Lavf/59.27");
+        let text = send_request(request).await.text().await.unwrap();
+        assert_eq!(text.contains("/clip-0.m3u8"), has_restart, "{text}");
+    }
 }

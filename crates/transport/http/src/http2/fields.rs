@@ -1,7 +1,7 @@
 //! Validates a request's fields (RFC 9113, sections 8.2 and 8.3) and keeps the few that matter.
 
 use super::hpack::{CompressionError, Decoder};
-use crate::request::{RawRequest, accepts_coding, all_bytes, append_to_list, is_gstreamer};
+use crate::request::{RawRequest, UserAgent, accepts_coding, all_bytes, append_to_list};
 use crate::session::MAX_HEAD_BYTES;
 use crate::{ExtraHeader, Method};
 
@@ -74,7 +74,7 @@ struct Summary {
     method: Option<Method>,
     accepts_gzip: bool,
     accepts_brotli: bool,
-    is_gstreamer: bool,
+    user_agent: UserAgent,
     content_length: Option<u64>,
     is_malformed: bool,
 }
@@ -135,7 +135,7 @@ impl FieldBuffers {
             extra_headers,
             accepts_gzip: summary.accepts_gzip,
             accepts_brotli: summary.accepts_brotli,
-            is_gstreamer: summary.is_gstreamer,
+            user_agent: summary.user_agent,
         }
     }
 }
@@ -177,7 +177,7 @@ impl RequestFields {
                 summary.accepts_gzip |= accepts_coding(value, b"gzip");
                 summary.accepts_brotli |= accepts_coding(value, b"br");
             }
-            Name::UserAgent => summary.is_gstreamer = is_gstreamer(value),
+            Name::UserAgent => summary.user_agent = UserAgent::parse(value),
             Name::ContentLength => {
                 let digits = str::from_utf8(value)
                     .ok()
