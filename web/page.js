@@ -12,6 +12,8 @@ const OFFLINE_INSTRUCTIONS =
 const RETRY_DELAY_MS = 2000;
 const REFRESH_INTERVAL_MS = 250;
 const REWIND_STEP_S = 30;
+/** This close to the live edge, hls.js loads parts. */
+const MAX_LIVE_SEEK_S = 3;
 const TIME_PARAMETERS = ["start", "end"];
 
 const parameters = new URLSearchParams(location.search);
@@ -38,6 +40,12 @@ video.addEventListener("waiting", () => {
   if (!video.seeking) recordStall();
   if (video.played.length > 0) showText("message", "Waiting for the stream…");
 });
+video.addEventListener("ended", () => {
+  // Playback waits at the last part until the playlist has ended.
+  if (isStalled) showText("stalls", String(--stallCount));
+  isStalled = false;
+  showText("message", `The ${parameters.has("end") ? "clip" : "stream"} has ended.`);
+});
 document.getElementById("back")?.addEventListener("click", rewind);
 document.getElementById("live")?.addEventListener("click", returnToLiveEdge);
 loadLibrary().then(startPlayback, (error) => showText("message", error.message));
@@ -56,10 +64,15 @@ function rewind() {
   restartPlayback();
 }
 
+/**
+ * After a seek to the live edge, hls.js can wait for 5 s at the end of a segment that it has loaded whole.
+ * So a viewer who has rewound gets a new player.
+ */
 function returnToLiveEdge() {
   resumeDateMs = Number.NaN;
-  if (player?.liveSyncPosition && !hasTimeRange()) {
-    video.currentTime = player.liveSyncPosition;
+  const position = player?.liveSyncPosition;
+  if (position && position - video.currentTime < MAX_LIVE_SEEK_S && !hasTimeRange()) {
+    video.currentTime = position;
     video.play();
     return;
   }
@@ -179,7 +192,7 @@ function describeStatus(status) {
 function showStatistics(hls) {
   const date = hls.playingDate;
   if (!date) return;
-  showText("latency", `${((Date.now() - date.getTime()) / 1000).toFixed(2)} s`);
+  showText("latency", video.ended ? "–" : `${((Date.now() - date.getTime()) / 1000).toFixed(2)} s`);
   showText("buffer", `${(hls.mainForwardBufferInfo?.len ?? 0).toFixed(2)} s`);
   showText("rendition", video.videoHeight ? `${video.videoWidth}×${video.videoHeight}` : "audio");
   showText("pathway", pathways.getActiveId() ?? location.host);

@@ -98,4 +98,8 @@ test("the page rewinds, returns to the live edge, and says when it waits", async
   await waitForPlayback();
   await stopProcess(publisher, "SIGKILL");
   await expect(page.getByRole("status")).toContainText("Waiting");
+
+  await cluster.endStream("steps");
+  await expect(page.getByRole("status")).toHaveText("The stream has ended.");
+  await expect(page.locator("#latency")).toHaveText("–");
 });
