@@ -15,6 +15,11 @@ which one user-space thread on each machine carries.
 players share connections as a proxy's do. Does an edge that gets 25,000 more players within a second keep its own, and refuse nobody while
 the load fits? Where does a part's time go after the changes? One machine of 32 cores carries a sixth of this load, and has no link that fills.
 
+## The whole event at 0.4.0
+
+**The question that only the whole event answers.** Both tenths stalled only on starved machines, but a shield had 1 or 2 edges, and an edge
+about 700 connections. Does the loss of all 60 edges of a provider still end in a collapse, and does the rewind surge at 18 edges a shield still stall live viewers?
+
 ## The whole event at a8889b15
 
 3,000,000 players, 256 machines and 1,796 vCPUs: 8 for each origin, shield and edge, and 6 for each of 124 fleet machines.
