@@ -6,7 +6,7 @@ use std::{
 };
 
 use livetier_timeline::{
-    Incarnations, InitId, StreamDefinition, TextFormat, TrackDefinition, TrackId,
+    Incarnations, InitId, StreamDefinition, Substitute, TextFormat, TrackDefinition, TrackId,
 };
 
 use crate::{
@@ -27,7 +27,14 @@ impl StreamListing {
         let Extent { track, span, .. } = extent;
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
         let (first_msn, next_msn) = (extent.first_msn, extent.first_written_msn);
+        let leading_end_msn = self.find_leading_end_msn(extent);
         let writer = SegmentWriter {
+            tracks: &self.tracks,
+            leading_end_msn,
+            leading_substitutes: match first_msn < leading_end_msn {
+                true => definition.rank_leading_substitutes(track),
+                false => Vec::new(),
+            },
             track,
             encrypted_stream: Some(self)
                 .filter(|_| self.tracks.iter().any(|track| track.keys.has_encryption())),
@@ -58,7 +65,7 @@ impl StreamListing {
         }
 
         let (end_msn, date_ranges) = (self.find_end_msn(extent), self.render_date_ranges(extent));
-        let [block_index, block_end] = [next_msn, end_msn]
+        let [block_index, block_end] = [next_msn.max(leading_end_msn.min(end_msn)), end_msn]
             .map(|msn| (listing.history).partition_point(|block| block.msns().end <= msn));
         let blocks @ [first, .., last] = &listing.history[block_index..block_end] else {
             writer.write_segments(&mut text, next_msn..end_msn);
@@ -82,6 +89,18 @@ impl StreamListing {
         fragments.extend(date_ranges);
         fragments.push(Fragment::new_stored(trailer));
         Document::from_fragments(fragments)
+    }
+
+    /// Returns the first segment with media, if `extent` is a clip that begins before its track did, and
+    /// else 0. Players would wait for that track, or skip to its first media.
+    fn find_leading_end_msn(&self, extent: Extent) -> u64 {
+        let listing = &self.tracks[usize::from(extent.track)];
+        let is_leading = matches!(extent.span, Span::Clip(_))
+            && (listing.get_entry(extent.first_msn))
+                .is_some_and(|entry| entry.header.init.is_none());
+        let mut runs = listing.iter_runs_from(extent.first_msn);
+        let media = runs.find(|(start, _)| is_leading && start.init.is_some());
+        media.map_or(0, |(start, _)| start.msn)
     }
 }
 
@@ -165,9 +184,25 @@ struct SegmentWriter<'a> {
     /// The first segment that is not skipped.
     first_written_msn: u64,
     first_msn_with_parts: u64,
+    tracks: &'a [Arc<TrackListing>],
+    /// Gaps before this segment name the first of `leading_substitutes` that has media there.
+    leading_end_msn: u64,
+    leading_substitutes: Vec<TrackId>,
 }
 
 impl SegmentWriter<'_> {
+    fn get_entry(&self, msn: u64) -> Option<Entry> {
+        let mut entry = self.listing.get_entry(msn)?;
+        if msn < self.leading_end_msn && entry.substitute.is_none() {
+            entry.substitute = self.leading_substitutes.iter().find_map(|&track| {
+                let (start, msns) = self.tracks[usize::from(track)].iter_runs_from(msn).next()?;
+                let init = start.init.filter(|_| msns.contains(&msn))?;
+                Some(Substitute { track, init })
+            });
+        }
+        Some(entry)
+    }
+
     /// Appends the text of `blocks`. None of their segments is the first of the playlist or has parts,
     /// so the text is the same in every playlist.
     fn render_blocks(&self, fragments: &mut Vec<Arc<Fragment>>, blocks: &[Arc<Block>]) {
@@ -199,7 +234,7 @@ impl SegmentWriter<'_> {
     fn write_skip(&self, text: &mut String, next_msn: u64) {
         let count = next_msn - self.first_msn;
         append!(text, "#EXT-X-SKIP:SKIPPED-SEGMENTS={count}\n");
-        let find_init = |msn| self.find_init(self.listing.get_entry(msn)?);
+        let find_init = |msn| self.find_init(self.get_entry(msn)?);
         if let Some(init) =
             find_init(next_msn).filter(|&init| find_init(next_msn - 1) == Some(init))
         {
@@ -209,8 +244,8 @@ impl SegmentWriter<'_> {
 
     fn write_segments(&self, text: &mut String, msns: Range<u64>) {
         let previous_msn = (self.first_msn..msns.start).next_back();
-        let mut previous = previous_msn.and_then(|msn| self.listing.get_entry(msn));
-        for entry in msns.filter_map(|msn| self.listing.get_entry(msn)) {
+        let mut previous = previous_msn.and_then(|msn| self.get_entry(msn));
+        for entry in msns.filter_map(|msn| self.get_entry(msn)) {
             self.write_segment(text, entry, previous);
             previous = Some(entry);
         }

@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InitId, Role, SegmentHeader, Stream, Track, TrackDefinition, TrackId, TrackKind};
+use crate::{
+    InitId, Role, SegmentHeader, Stream, StreamDefinition, Track, TrackDefinition, TrackId,
+    TrackKind,
+};
 
 /// A track with this many gaps in a row is dead. Fewer are what an encoder's restart leaves behind.
 pub const DEAD_TRACK_GAP_COUNT: u64 = 3;
@@ -44,6 +47,31 @@ impl TrackDefinition {
     /// Whether the segments of this track can play in the gaps of `dead`.
     fn can_substitute(&self, dead: &Self) -> bool {
         self.kind == TrackKind::Audio && self.kind == dead.kind && self.codecs == dead.codecs
+    }
+}
+
+impl StreamDefinition {
+    /// Returns the tracks that can play in the gaps before the first media of the track `id`, best first.
+    pub fn rank_leading_substitutes(&self, id: TrackId) -> Vec<TrackId> {
+        let get_track = |id: TrackId| &self.tracks[usize::from(id)];
+        let own = get_track(id);
+        // The profile and the level of a video codec can change with the initialization section.
+        let has_codec = |other: &TrackDefinition| match own.kind {
+            TrackKind::Video => other.codecs.split('.').next() == own.codecs.split('.').next(),
+            _ => other.codecs == own.codecs,
+        };
+        let mut ids = Vec::from_iter(self.track_ids());
+        ids.retain(|&id| get_track(id).kind == own.kind && has_codec(get_track(id)));
+        ids.sort_by_key(|&id| {
+            let other = get_track(id);
+            let distance = other.bandwidth.abs_diff(own.bandwidth);
+            (
+                other.language != own.language,
+                other.get_default_rank(),
+                distance,
+            )
+        });
+        ids
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Event, KeyChange, ListedEvent, Segment, SegmentHeader, Stream, StreamDefinition, Substitute,
-    Track, TrackChange, TrackDefinition, TrackId, TrackKind, track::infer_decode_time,
+    Track, TrackChange, TrackId, track::infer_decode_time,
 };
 
 /// The segments with the numbers `msns` of every track of a stream. A track can begin later. It
@@ -226,27 +226,13 @@ impl Stream {
     /// Names another track's media in the gaps with which the track `id` begins. HLS players would
     /// otherwise wait for that track, or skip to its first media.
     fn substitute_leading_gaps(&mut self, id: TrackId) {
-        let (index, definitions) = (usize::from(id), &self.definition.tracks);
-        let own = &definitions[index];
-        // The profile and the level of a video codec can change with the initialization section.
-        let has_codec = |other: &TrackDefinition| match own.kind {
-            TrackKind::Video => other.codecs.split('.').next() == own.codecs.split('.').next(),
-            _ => other.codecs == own.codecs,
-        };
-        let mut candidates = Vec::from_iter(
-            (self.iter_tracks().zip(definitions))
-                .filter(|(_, other)| other.kind == own.kind && has_codec(other)),
+        let (index, candidates) = (
+            usize::from(id),
+            self.definition.rank_leading_substitutes(id),
         );
-        candidates.sort_by_key(|(_, other)| {
-            let distance = other.bandwidth.abs_diff(own.bandwidth);
-            (
-                other.language != own.language,
-                other.get_default_rank(),
-                distance,
-            )
-        });
         let find_substitute = |msn| {
-            candidates.iter().find_map(|&((track, other), _)| {
+            candidates.iter().find_map(|&track| {
+                let other = &self.tracks[usize::from(track)];
                 let segment = other.get_segment(msn).filter(|segment| !segment.is_gap())?;
                 Some(Substitute {
                     track,

@@ -129,3 +129,29 @@ fn stalled_track_names_no_substitute_that_has_left_the_window() {
     let uris = Vec::from_iter(text.lines().filter(|line| !line.starts_with('#')));
     assert_eq!(uris, ["../a1/s106.m4s", "../a1/s107.m4s"]);
 }
+
+#[test]
+fn clip_names_other_tracks_before_the_first_media_of_an_added_one() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 300);
+    fixture.add_track("v1");
+    fixture.publish_segments(&["v0", "a0", "v1"], 300);
+    let listing = fixture.extend_listing(0);
+    let clip = Span::Clip(livetier_manifest::Clip::parse(b"clip-100").unwrap());
+    // The rewind playlists share the text of old segments with the clips, and keep their gaps.
+    for (span, expected_counts) in [
+        (Span::Dvr, [300, 0]),
+        (clip, [0, 300]),
+        (Span::Dvr, [300, 0]),
+    ] {
+        let request = crate::fixture::create_request(span, false);
+        let extent = listing
+            .find_extent(livetier_timeline::TrackId(2), request)
+            .unwrap();
+        let chunks =
+            (listing.get_playlist(extent)).to_chunks(livetier_manifest::Encoding::Identity);
+        let text = String::from_utf8(chunks.concat()).unwrap();
+        let counts = ["#EXT-X-GAP", "0/s"].map(|pattern| text.matches(pattern).count());
+        assert_eq!(counts, expected_counts, "{text}");
+    }
+}
