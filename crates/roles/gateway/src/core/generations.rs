@@ -357,6 +357,8 @@ impl Generations {
             }
         };
         (track.position, track.step) = (Some(Position::new(order)), None);
+        // Without a stored position, a restart would miss a step between the spool and the next fragment.
+        self.is_changed = true;
         Some(track.span)
     }
 

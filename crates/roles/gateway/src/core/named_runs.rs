@@ -244,8 +244,16 @@ impl NamedRuns {
     ) -> Option<(String, i64)> {
         let (current, _) = self.get_source(name, &info.track);
         let track = sources.find_track(&current, &info.track);
-        let placement = track.map_or(Placement::Newest, |track| track.place_fragment(info));
-        let generations = &mut self.get_run(name, context.now_us).generations;
+        let NamedRun {
+            sections,
+            generations,
+            ..
+        } = self.get_run(name, context.now_us);
+        let may_have_two_encoders = (sections.values())
+            .any(|section| section.is_repeated || section.is_ambiguous || section.has_conflict);
+        let placement = track.map_or(Placement::Newest, |track| {
+            track.place_fragment(info, may_have_two_encoders)
+        });
         let span = generations.assign_fragment(&info.track, order, placement, context)?;
         self.is_changed |= generations.take_change();
         self.has_progress = true;

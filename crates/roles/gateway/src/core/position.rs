@@ -44,6 +44,8 @@ pub(crate) enum Placement {
     Behind {
         /// From the `mfhd` box of the newest fragment, which a restart reads from the spool.
         newest_sequence_number: u32,
+        /// The track has other samples for its time, and nothing else suggests a second encoder.
+        replaces_samples: bool,
     },
 }
 
@@ -175,10 +177,22 @@ impl Position {
                 return (is_proven && is_jump).then_some((Direction::Forward, succession));
             }
             _ => {
+                // An encoder that has restarted under its old name cannot have got that far in the pause.
+                let pause_us = order.arrived_at_us - self.arrived_at_us;
+                let is_inside_run = matches!(
+                    placement,
+                    Placement::Behind {
+                        replaces_samples: true,
+                        ..
+                    }
+                ) && self.is_live
+                    && self.end_us - order.start_us >= MAX_OVERLAP_US
+                    && order.start_us - self.first_us
+                        > pause_us + context.get_max_track_distance_us();
                 is_proven
                     || (order.is_independent
-                        && order.start_us < self.first_us - MAX_LATE_US
-                        && order.arrived_at_us >= self.arrived_at_us)
+                        && (order.start_us < self.first_us - MAX_LATE_US || is_inside_run)
+                        && pause_us >= 0)
             }
         };
         steps_back.then_some((Direction::Back, succession))
@@ -188,6 +202,7 @@ impl Position {
         let newest_number = match placement {
             Placement::Behind {
                 newest_sequence_number,
+                ..
             } => newest_sequence_number,
             _ => self.sequence_number,
         };

@@ -250,7 +250,9 @@ impl Sources {
                     let info = &mut fragment.expect("a pending fragment is spooled").info;
                     if id == head || !uploader.has_sent(info) {
                         track.forget_fragment(id, info);
-                        (info.source, info.generation_change) = (new.clone(), Some(order));
+                        info.source.clone_from(&new);
+                        info.generation_change =
+                            (id == head).then_some(order).or(info.generation_change);
                         moved_ids.push(id);
                     }
                 }

@@ -88,7 +88,8 @@ pub(crate) struct FragmentInfo {
     pub segment_number: Option<u64>,
     /// What was added to the encoder's decode times, if the run has a name.
     pub shift_us: Option<i64>,
-    /// The direction in which this process has moved the fragment among its run's generations.
+    /// The direction in which this process has moved the fragment among its run's generations,
+    /// after comparing it with a recording.
     #[serde(skip)]
     pub generation_change: Option<Ordering>,
     /// The end of the fragment that the encoder produced just before this one, if that is known.

@@ -107,7 +107,7 @@ impl Track {
         ends_us.push_back(info.end_us);
     }
 
-    pub fn place_fragment(&self, info: &FragmentInfo) -> Placement {
+    pub fn place_fragment(&self, info: &FragmentInfo, may_have_two_encoders: bool) -> Placement {
         let newest = self.history.values().next_back();
         match newest.filter(|newest| info.start_us <= newest.last_sample_us) {
             None => Placement::Newest,
@@ -116,6 +116,8 @@ impl Track {
             }
             Some(newest) => Placement::Behind {
                 newest_sequence_number: newest.sequence_number,
+                replaces_samples: !may_have_two_encoders
+                    && matches!(self.classify_fragment(info), Relation::Conflicts),
             },
         }
     }

@@ -96,6 +96,7 @@ fn media_of_both_sides_of_a_step_is_published_once_and_in_order() {
         2_000_014_979,
         2_100_006_422,
         2_200_009_385,
+        3_100_009_444,
     ]);
 }
 

@@ -225,6 +225,17 @@ fn step_to_before_the_start_of_the_run_needs_no_rising_number() {
 }
 
 #[test]
+fn step_back_inside_the_run_needs_no_rising_number() {
+    // The encoder derives both numbers from its clock. The fixture needs distinct request paths.
+    let mut chunks = plan_steps(&[(BOTH, 9, -4000)]);
+    for chunk in &mut chunks {
+        chunk.segment += if chunk.segment < 9 { 500 } else { 400 };
+        chunk.header.sequence_number = (chunk.header.start_ticks / 1000) as u32;
+    }
+    assert_published(&chunks, &send_chunks(NAMED, &chunks));
+}
+
+#[test]
 fn shifted_track_without_a_run_name_keeps_its_own_delay() {
     let mut chunks = plan_steps(&[(&[AUDIO], 7, 600_000)]);
     for chunk in chunks.iter_mut().filter(|chunk| chunk.track == AUDIO) {
