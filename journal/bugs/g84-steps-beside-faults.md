@@ -36,12 +36,14 @@ The first version broke 100 more seeds: a new field of the stored track had the 
 | 2000011737, 2000008213 | A standby that uploads 4 s at once, in a stream with 2 s segments, counted as stopped during the handover to it. The stream froze for 3 s in every 4. | Until a source has had three uploads, its newest burst gives its interval. |
 | 2000014687, 2100007461 | Tracks that are named by index put two runs' audio into different tracks, so the larger ladder never took over. | Equal formats count as one track. |
 | 2000011334 | After a switch between locked runs, the audio began under another name. Its track stayed attached to the old name, and silent for good. | The track is detached. |
+| 3100009444 | A track's first position was stored only after 2 s, so a restart missed a step that followed its spool. | It is stored at once. |
+| 3200002042 | After a restart, a repeated request overlapped the stored position by a frame, and the spool had later media. That looked like a step, and shifted the track for good. | An overlap of a stored position is no step. |
 | 2100004320, 2000010195 | A frame that was declared too long counted as having passed the next key frame, so no segment began there. | Only half of the last sample counts, under the rules of version 4. |
 
 The shorter wait first shifted a late request by 602 s (1000000100): the period's end had been taken from the media that had arrived, so
 the rest looked like a track that had missed the step. That end now includes the time that the arrivals show as missing.
 
-**Tests.** `media_of_both_sides_of_a_step_is_published_once_and_in_order` and the five after it in the simulation,
+**Tests.** `media_of_both_sides_of_a_step_is_published_once_and_in_order` and the six after it in the simulation,
 `jump_forward_stops_the_stream_only_while_a_request_is_missing`, `track_that_starts_at_a_step_back_is_published` and
 `wrapped_time_and_shift_survive_a_restart`. `overlapping_runs_keep_all_properties` is no longer ignored.
 

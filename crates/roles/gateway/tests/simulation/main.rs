@@ -141,6 +141,11 @@ fn last_audio_of_a_run_precedes_its_restart() {
 }
 
 #[test]
+fn overlap_in_a_request_that_is_repeated_after_a_restart_shifts_no_track() {
+    assert_named_seeds_pass(&[3_200_002_042]);
+}
+
+#[test]
 fn key_frame_after_an_overlap_starts_a_segment() {
     assert_named_seeds_pass(&[2_000_010_195, 2_100_004_320]);
 }
