@@ -207,10 +207,10 @@ impl Position {
             _ => self.sequence_number,
         };
         let is_next = newest_number > 0 && order.sequence_number == newest_number.wrapping_add(1);
-        // The spool has later fragments than a position that an earlier process has stored.
-        let overlap_us = if self.is_live { 0 } else { MAX_OVERLAP_US };
+        // The spool has later fragments than a position that an earlier process has stored. The next
+        // one can overlap it.
         let is_outdated = placement != Placement::Newest
-            && order.start_us >= (self.end_us - overlap_us).max(self.start_us + 1);
+            && order.start_us >= (self.end_us - MAX_OVERLAP_US).max(self.start_us + 1);
         let is_ordered =
             !self.has_unordered_numbers && order.sequence_number > self.sequence_number;
         let is_behind_request =
