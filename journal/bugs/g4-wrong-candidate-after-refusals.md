@@ -14,5 +14,7 @@ The test is `requests_in_doubt_at_a_fixed_url_stay_refused`.
 
 **Cost.** The passing seeds confirm about as many samples as before: 9,222,662 against 9,234,260. A request that is on time for a single section is not affected.
 
-**What remains.** Five of the twelve. In 7006733 an old run's section arrives 6 s late, just after its successor's, and equals a change of section.
+**What remains.** On 8,000 new seeds from 9,000,000 the fixes show no gain: 9 seeds have such a request, against 8 before, and 15 break a safety property, against 13.
+Three of the four new ones have the random planner, and 9003489 is not traced. So the twelve had more causes than these four, and each further sample has others.
+Five of the twelve still fail. In 7006733 an old run's section arrives 6 s late, just after its successor's, and equals a change of section.
 In 7006057 and 7002818, two encoders start within one segment of each other. 7006083 gives a stalled request the right section and the wrong run. 7000821 is not traced.

@@ -12,7 +12,7 @@ in step and in several runs, a track moves at its next key frame to the run that
 
 **Test.** `all_tracks_of_an_encoder_at_a_fixed_url_are_published_in_the_end`.
 
-**Cost.** The seconds before the move are only recorded for one of the tracks. A random planner can publish them later, which gave 4 more seeds of 16,000 that
-break the order of a run. No seed with the real planner alone did.
+**Cost.** The seconds before the move are only recorded for one of the tracks. A random planner can publish them later, which is the likely cause of 7 more seeds of 24,000 that
+break a safety property with it. With the real planner alone, one more did (9003489), and is not traced.
 
 **What remains.** If the two starts have different sections and no MPD, nothing shows which is the later one's, and its media gets 409 until it restarts (8005466).

@@ -53,3 +53,19 @@ that is recorded to its end now counts as delivered (2100001546, 1100005463).
 
 **Cost.** An append grows by about 80 bytes, and a reply by twice that for each track. A track whose timestamps are over three target durations from the others'
 begins 3.5 s later.
+
+## Result, and what remains
+
+| Seeds that nobody had debugged against, with run names | Failed | Before |
+|---|---|---|
+| 15,000 from 3,400,000,000, with steps and overlaps | 6 | 32 of 15,000 others |
+| 30,000 from 98,000,000, without | 1 | 6 of 50,000 others |
+
+| Seeds | What happens |
+|---|---|
+| 3400014907, 2000004264 | At a switch between locked encoders, the new one's first sample has been delayed by an overlap, so one frame's time is presented twice. Skipping its whole part would be worse. |
+| 3400012871, 2100002361 | Two locked encoders' frames differ by the 1 ms that counts as rounding, so that skip is not declared. |
+| 3400000466 | After a recovery and a step of the wall clock, two locked runs do not count as one timeline, and 1.6 s of audio are repeated. The cause is not traced. |
+| 2000003538 | A crash loses the media around a step back, so nothing shows that the run was steady, and its standby on the same gateway is replayed as a restart. |
+| 2100012415, 2000004025 | A fragment waits in memory at a step for up to 3.5 s, and a crash then loses it. It has had no reply. |
+| 3400014119, 2200005220 | A standby with more tracks takes over late. The cause is not traced. |

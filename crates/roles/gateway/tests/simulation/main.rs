@@ -155,10 +155,12 @@ fn key_frame_after_an_overlap_starts_a_segment() {
 fn known_failures_with_run_names_pass() {
     assert_named_seeds_pass(&[
         7_008_599,
+        98_000_019,
         1_100_000_722,
         2_000_003_538,
         2_000_004_264,
         2_100_012_415,
+        3_400_000_466,
     ]);
 }
 
