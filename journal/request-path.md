@@ -47,6 +47,17 @@ input, it leaves its interactive mode. The edge now clears TCP_QUICKACK before a
 A trial through `LD_PRELOAD`, in turn with its control, took 196, 173 and 213 µs against 204, 197 and 252. In the profile of the first pair, sending
 interrupts fell from 44 to 34 µs and the receive path from 26 to 22, and the call costs 1.3. A machine with cheaper interrupts gains less.
 
+The finished code gained less than that trial, and the totals are too noisy to say how much:
+
+| In turn | With the change | Without |
+|---|---|---|
+| 459eae2d with thin LTO, against a5366546 | 205, 193, 174 | 216, 189, 194 |
+| Of those, sending interrupts | 39, 35, 33 | 45, 38, 48 |
+| The same build, whose call a preloaded library ignores, for 8 s | 188, 264, 182, 185, 244, 241 | 197, 275, 200, 173, 263, 206 |
+
+So it won 9 of 12 pairs, by 4% in the mean. Some runs of both variants refused viewers during the ramp, which saturates the core, and the median join was
+45 ms longer with the change in the last row. With 240 viewers joins were equal: 95 to 99 ms against 92 to 100, and 573 to 582 ms against 590 to 664 at p99.
+
 **Prefetching.** The profile's hottest instructions were first accesses to a connection's state. The existing prefetches missed in five ways:
 
 | Miss | Change |
@@ -66,6 +77,9 @@ The prefetch instructions themselves now take about 1 µs, probably for page wal
 | Guess | Result |
 |---|---|
 | Huge pages for the heap (`glibc.malloc.hugetlb=1`) | Ratios of 0.458 and 0.475, against 0.448 and 0.451 |
+| Thin LTO | Ratios of 0.393, 0.378 and 0.408, against 0.370 and 0.406 in earlier runs without it. The relay did not gain either, and linking takes 16 minutes of CPU time. |
+| Prefetching the first line of each page of the next record (`experiments/aes-gcm/prefetch-pages.patch`) | A loop gained 11%. In the edge, AES-GCM's ratio was 0.399, 0.420 and 0.352, against 0.363, 0.332 and 0.390. |
+| Prefetching the whole next record | In one run AES-GCM gained 0.3 µs, and the prefetches took 1.9. |
 | AES-GCM loses time to misaligned output, or to the last blocks of a record | 9.5 µs as the edge calls it, 9.5 aligned, and 9.2 without the second slice (`experiments/aes-gcm/sources.c`) |
 | Media in huge pages | 10.9 against 11.4 µs from the L3 cache, and 15.4 against 16.3 from memory. The rounds alone take 5.3, and the slowest tenth of the samples take 60% more, probably beside a busy hyperthread. |
 | Writing the playlists of players without hints in a batch would save wake-ups | The ninth small write in a row still woke a client 0.45 times, against 0.62 after a large write. |
@@ -77,3 +91,10 @@ Sends without a copy were not run again. They could save at most the 13 µs of t
 
 In turn, c4b66b60 took 102, 106, 106 and 110 µs, a5366546 took 106, 110, 114 and 111, and e4783e0 took 107, 106, 101 and 97. In the last profiles the ratio for HTTP and the
 edge was the same in all three: 0.45, 0.45 and 0.46. The fixes added about 1 µs to the scheduler, and 0.4 µs for probes, of which there are 0.56 instead of 0.40 for each viewer and interval.
+
+## Result
+
+Without the profiler, 459eae2d with thin LTO took 94, 110 and 95 µs on `match`, in turn with 104, 102 and 98 for c4b66b60, and 91, 86 and 87 for e4783e0.
+The profiles' gain of 3.7 µs is within that noise. **Both targets were missed**: 20% less than c4b66b60, and no more than e4783e0. The profiles attribute
+about 7 µs of the distance to e4783e0: 4 in the scheduler, 1.4 for probes of sockets and 1.5 in the relay. The newer builds also woke the client
+0.91 to 1.05 times instead of 0.76, which is 2 to 4 µs, with the same number of writes. The cause of that was not found.
