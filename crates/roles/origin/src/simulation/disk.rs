@@ -194,7 +194,13 @@ impl Inode {
     fn tear_unsynced_bytes(&self, random: &mut StdRng) -> Vec<u8> {
         let mut bytes = self.read_bytes();
         let start = self.find_appended_offset(&bytes).unwrap_or(0);
-        let offset = random.random_range(start..=bytes.len());
+        // A tear in the padding of zeros after the last changed byte would leave every frame intact.
+        let is_changed =
+            |&index: &usize| bytes[index] != *self.synced_bytes.get(index).unwrap_or(&0);
+        let end = (start..bytes.len())
+            .rfind(is_changed)
+            .map_or(start, |index| index + 1);
+        let offset = random.random_range(start..=end);
         match random.random_range(0..4) {
             0 => bytes.truncate(start),
             1 => bytes.truncate(offset),
