@@ -370,7 +370,7 @@ impl IngestClient {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = wait_until(schedule.next_attempt_time()) => {
-                    let due = self.shared.history.lock().start_due_attempt(&mut schedule, Instant::now());
+                    let due = self.shared.history.lock().start_due_attempt(&mut schedule, body.byte_count, Instant::now());
                     first_origin = first_origin.or(due);
                     attempts.extend(due.map(spawn_attempt));
                     continue;

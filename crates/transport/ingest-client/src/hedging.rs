@@ -23,6 +23,8 @@ const MAX_UNSHARED_ATTEMPTS: usize = 64;
 /// A leader that another origin has overtaken is not preferred for this long. Trying one that this
 /// client cannot reach costs a hedge delay.
 const OVERTAKEN_LEADER_BACKOFF: Duration = Duration::from_secs(60);
+/// After a trial hedge that loses, this many times its size must be delivered before the next one.
+const TRIAL_COST_FACTOR: u64 = 16;
 
 /// What earlier requests have shown about the origins.
 #[derive(Debug)]
@@ -39,6 +41,8 @@ pub(crate) struct OriginHistory {
     /// The number of attempts in progress at each origin.
     attempt_counts: BTreeMap<usize, usize>,
     pub transfers: TransferHistory,
+    /// The bytes that remain to be delivered before the next trial hedge.
+    trial_debt_bytes: u64,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -55,6 +59,8 @@ pub(crate) struct HedgeSchedule {
     latest_attempt: Option<Transfer>,
     /// The bytes that each origin had answered at the start of its latest attempt.
     initial_bytes: BTreeMap<usize, u64>,
+    /// The origin of this request's latest trial hedge.
+    trial_origin: Option<usize>,
 }
 
 /// An attempt that may be waiting for the link.
@@ -78,15 +84,32 @@ impl OriginHistory {
             replies: BTreeMap::new(),
             attempt_counts: BTreeMap::new(),
             transfers: TransferHistory::default(),
+            trial_debt_bytes: 0,
         }
     }
 
     /// Starts the attempt that is due and returns its origin, unless the previous one is not late yet.
-    pub fn start_due_attempt(&self, schedule: &mut HedgeSchedule, now: Instant) -> Option<usize> {
-        if self.postpone_hedge(schedule, now) || self.await_transfer(schedule, now) {
+    ///
+    /// The replies of one origin do not show whether the uplink is slow or only the path to that origin.
+    /// So one request at a time is hedged without waiting for its transfer, as a trial.
+    pub fn start_due_attempt(
+        &mut self,
+        schedule: &mut HedgeSchedule,
+        body_bytes: u64,
+        now: Instant,
+    ) -> Option<usize> {
+        if self.postpone_hedge(schedule, now) {
+            return None;
+        }
+        let is_trial = self.await_transfer(schedule, now);
+        if is_trial && self.trial_debt_bytes > 0 {
             return None;
         }
         let origin = schedule.start_attempt(now);
+        if is_trial {
+            schedule.trial_origin = Some(origin);
+            self.trial_debt_bytes = TRIAL_COST_FACTOR * body_bytes;
+        }
         (schedule.initial_bytes).insert(origin, self.transfers.count_delivered_bytes(origin));
         Some(origin)
     }
@@ -102,6 +125,9 @@ impl OriginHistory {
         let sizes = (body_bytes, schedule.initial_bytes[&origin]);
         let duration = latency.saturating_sub(self.get_min_latency());
         self.transfers.record_delivery(origin, sizes, duration);
+        let has_trial_won = schedule.trial_origin == Some(origin);
+        let repaid_bytes = body_bytes * if has_trial_won { TRIAL_COST_FACTOR } else { 1 };
+        self.trial_debt_bytes = self.trial_debt_bytes.saturating_sub(repaid_bytes);
         schedule.initial_bytes.len() > 1
             && self.transfers.estimate_duration(body_bytes) > MIN_HEDGE_DELAY
     }
@@ -117,8 +143,10 @@ impl OriginHistory {
         let delivered_bytes = transfers.count_delivered_bytes(attempt.origin)
             - schedule.initial_bytes[&attempt.origin];
         let duration = transfers.estimate_duration(2 * pending_bytes + delivered_bytes);
-        schedule.hedge_time = attempt.start_time + self.get_min_latency() + duration;
-        schedule.hedge_time > now
+        let end_time = attempt.start_time + self.get_min_latency() + duration;
+        // A trial hedge may become possible before `end_time`.
+        schedule.hedge_time = end_time.min(now + MIN_HEDGE_DELAY);
+        end_time > now
     }
 
     fn get_min_latency(&self) -> Duration {
@@ -235,6 +263,7 @@ impl OriginHistory {
             idle_origins: origins.into_iter().map(|origin| (origin, now)).collect(),
             latest_attempt: None,
             initial_bytes: BTreeMap::new(),
+            trial_origin: None,
             start_time: now,
             hedge_time: now,
             hedge_delay: (3 * median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
@@ -390,14 +419,16 @@ mod tests {
 
     /// Sends three parts a second of tracks with `part_bytes`, one request at a time for each, over a
     /// link that all attempts share equally. `is_paused` tells whether an origin reads nothing at a
-    /// second. Returns the longest request in the last 10 s, and the largest backlog in parts then.
+    /// second. The path to origin 0 is limited to `path_factor` times the ladder. Returns the longest
+    /// request in the last 10 s, and the largest backlog in parts then.
     fn run_link_model(
         part_bytes: &[u64],
-        link_factor: f64,
+        (link_factor, path_factor): (f64, f64),
         is_paused: impl Fn(usize, u64) -> bool,
     ) -> (Duration, u64) {
-        let link_rate = 3.0 * part_bytes.iter().sum::<u64>() as f64 * link_factor;
+        let step_bytes = 3.0 * part_bytes.iter().sum::<u64>() as f64 * STEP.as_secs_f64();
         let (mut history, start) = (OriginHistory::new(), Instant::now());
+        history.preferred = usize::from(path_factor.is_finite());
         let mut tracks = Vec::from_iter(part_bytes.iter().map(|&bytes| (bytes, 0, None)));
         let (mut max_latency, mut max_backlog) = (Duration::ZERO, 0);
         for elapsed in (0..20_000).map(|index| index * STEP) {
@@ -409,9 +440,16 @@ mod tests {
                 .filter_map(|(.., request)| request.as_mut());
             let attempts = requests.flat_map(|request: &mut ModelRequest| &mut request.attempts);
             let attempts = Vec::from_iter(attempts.filter(|(origin, ..)| is_running(*origin)));
-            let share_bytes = (link_rate * STEP.as_secs_f64() / attempts.len() as f64) as u64;
-            for (.., unsent_bytes) in attempts {
-                *unsent_bytes = unsent_bytes.saturating_sub(share_bytes);
+            let link_share = link_factor / attempts.len() as f64;
+            let path_share =
+                path_factor / attempts.iter().filter(|entry| entry.0 == 0).count() as f64;
+            for (origin, _, unsent_bytes) in attempts {
+                let share = if *origin == 0 {
+                    link_share.min(path_share)
+                } else {
+                    link_share
+                };
+                *unsent_bytes = unsent_bytes.saturating_sub((share * step_bytes) as u64);
             }
             for (bytes, sent_count, slot) in &mut tracks {
                 let backlog = (3.0 * elapsed.as_secs_f64()) as u64 - *sent_count;
@@ -436,10 +474,13 @@ mod tests {
                     (0..2).for_each(|_| history.record_latency(STEP));
                     history.record_delivery(schedule, (origin, now - time), body_bytes);
                     history.transfers.pending_bytes -= body_bytes;
-                    (history.preferred, *sent_count) = (origin, *sent_count + request.part_count);
+                    // With a limited path, every reply of another origin names origin 0 as the leader.
+                    let leader = (path_factor.is_finite() && origin != 0).then_some(0);
+                    history.update_preferred_origin((request.attempts[0].0, origin), leader, now);
+                    *sent_count += request.part_count;
                     *slot = None;
                 } else if schedule.next_attempt_time().is_some_and(|time| time <= now) {
-                    let origin = history.start_due_attempt(schedule, now);
+                    let origin = history.start_due_attempt(schedule, body_bytes, now);
                     (request.attempts).extend(origin.map(|origin| (origin, now, body_bytes)));
                 }
             }
@@ -453,8 +494,25 @@ mod tests {
         for part_bytes in [&ladder[..], &[100_000], &ladder.repeat(10)] {
             for outage_s in [10..13, 10..30, 0..20] {
                 let is_paused = |_, time_s| outage_s.contains(&time_s);
-                let (_, backlog) = run_link_model(part_bytes, 1.5, is_paused);
+                let (_, backlog) = run_link_model(part_bytes, (1.5, f64::INFINITY), is_paused);
                 assert!(backlog <= 2, "{backlog} parts after {outage_s:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn leader_behind_a_slow_path_is_left() {
+        for part_bytes in [&[125_000, 17_000, 5_000][..], &[100_000]] {
+            for path_factor in [0.05, 0.25, 0.5, 0.9, 1.5] {
+                // After a pause of the followers, the rate has been measured only at the leader.
+                for pause_s in [0, 3] {
+                    let is_paused = |origin, time_s| origin != 0 && time_s < pause_s;
+                    let (latency, _) = run_link_model(part_bytes, (30.0, path_factor), is_paused);
+                    assert!(
+                        latency < 2 * MIN_HEDGE_DELAY,
+                        "{latency:?} at path_factor {path_factor}"
+                    );
+                }
             }
         }
     }
@@ -462,7 +520,8 @@ mod tests {
     #[test]
     fn paused_origin_on_a_fast_link_delays_no_request_for_long() {
         let is_paused = |origin, time_s| origin == 0 && time_s >= 95;
-        let (latency, _) = run_link_model(&[330_000, 120_000, 5_000], 30.0, is_paused);
+        let (latency, _) =
+            run_link_model(&[330_000, 120_000, 5_000], (30.0, f64::INFINITY), is_paused);
         assert!(
             (MIN_HEDGE_DELAY..2 * MIN_HEDGE_DELAY).contains(&latency),
             "{latency:?}"
