@@ -127,3 +127,41 @@ fn stop_of_the_thread_during_a_startup_lowers_the_limit() {
     let limit = thread.scheduler.get_load(thread.now).admission_limit;
     assert!(limit < Some(50), "limit={limit:?}");
 }
+
+#[test]
+fn crowd_that_resumes_is_unprotected_while_some_of_it_is_refused() {
+    for (connection_count, is_protected) in [(2, true), (20, false)] {
+        let mut thread = Thread::with_clients(40);
+        thread.serve_behind(40, SMALL_PARTS, 2);
+        for _ in 0..connection_count {
+            thread.apply_for_admission(Applicant::Resuming, 400);
+        }
+        // The refused ones alone show the overload.
+        (42..40 + connection_count).for_each(|index| thread.scheduler.remove_client(index));
+        thread.sleep_for(1);
+        thread.scheduler.finish_sample(thread.now);
+        let is_index_protected = |index| {
+            let rank = thread.scheduler.get_rank(index, thread.now);
+            thread.scheduler.protection.is_protected(rank)
+        };
+        assert_eq!([0, 40].map(is_index_protected), [true, is_protected]);
+    }
+}
+
+#[test]
+fn unprotected_connection_is_shed_at_its_first_late_turn_if_that_costs_as_much_as_a_normal_one() {
+    let large_parts = TurnReport {
+        sent_bytes: 16_000_000,
+        ..SMALL_PARTS
+    };
+    for (report, expected_count) in [(large_parts, 0), (SMALL_PARTS, 1)] {
+        let mut thread = Thread::with_clients(10);
+        thread.serve_behind(10, report, 2);
+        let rank = thread.scheduler.get_rank(0, thread.now);
+        thread.scheduler.protection.exclude_from(rank);
+        thread.scheduler.schedule_input(0, thread.now);
+        thread.work_for(670);
+        assert_eq!(thread.serve_turn(report).unwrap().kind, TurnKind::Minimal);
+        assert_eq!(thread.scheduler.count_shed_clients(), expected_count);
+    }
+}
