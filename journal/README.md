@@ -34,6 +34,7 @@ reproduction scripts that entries name and `tests/cases/` no longer has are in c
 
 - [The replicated log: openraft or a protocol for three](consensus.md)
 - [Part bytes on the origins](part-replication.md)
+- [Where an acknowledgement's time goes in one site](acknowledgement-latency.md)
 - [Many channels at the origins](many-channels.md)
 - [Keeping rewinds away from ingest](rewind-isolation.md)
 - [Incarnations and branches](incarnations-and-branches.md)
@@ -72,7 +73,8 @@ reproduction scripts that entries name and `tests/cases/` no longer has are in c
 - [The capacity on `match`, and the order by reserves](match-capacity.md)
 - [Content steering from the edges](edge-steering.md)
 - [The front door, and the viewer's address](front-door.md)
-- [The capacity on `match`](match-capacity.md)
+- [How many viewers an edge admits when its speed varies](admission-margin.md)
+- [The edge's path outside the scheduler, on a Zen 5](request-path.md)
 - [Burst sizes on Internet paths](burst-size.md)
 - [Socket pages and AES-GCM: why the edge still copies](socket-pages.md)
 

@@ -1,0 +1,20 @@
+# E20: a busy edge stalled many viewers at once, without an overload
+
+**Found by** the benchmark: 15 to 41% of the viewers of `steady` stalled at 61 to 79% of the cores.
+
+**Wrong guesses.** The link's probes were the first suspect, and the order by reserves the second. The simulation never showed it, because its slowdowns had no spare server.
+
+**Cause.** The cluster of `steady` has a second edge, which serves the peers. A trace showed that the measured edge took it for a spare. With a spare, 0.4 s below
+the admitted load was enough to shed every viewer beyond the momentary capacity, although the buffers would have absorbed it. Viewers without another pathway then stalled on their 503.
+
+**Fix.** That shedding now needs a backlog of 300 ms. In 54 simulated slowdowns to 65% for 0.8 s, a mean of 67 of 780 viewers had stalled. None did in 18 afterwards.
+
+Two smaller faults made single viewers lose a whole interval after any delay:
+
+- The requests that follow a part are read in the next round, which was recognized by starting three quarters of an interval later. After a late round it starts sooner. The edge now states the spacing.
+- A viewer that was one part behind got the key of the newest round, if that round answered its reload.
+
+With the second, a slowdown to 80% at 86% of a thread stalled nobody in 18 seeds, instead of somebody in 4.
+
+**Tests.** `slowdown_that_the_reserves_can_absorb_sends_nobody_to_a_spare_server`, `round_that_follows_a_late_one_includes_deferred_input`,
+`client_that_is_behind_keeps_its_key_when_a_round_answers_its_reload`.
