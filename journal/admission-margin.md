@@ -1,7 +1,7 @@
 # How many viewers an edge admits when its speed varies
 
 **The problem (SU4, SU1, SU2).** Above its capacity, an edge admitted viewers until 9 to 11% of them stalled. Behind a proxy it lost its limit
-altogether. A trace of `match` on a shared host showed why a fixed share cannot work: within 20 s the same thread could sustain 2,800 and then 4,100 viewers.
+altogether. A trace of `match` on a shared host showed why a fixed share cannot work: within 20 s the same thread could sustain 3,000 and then 4,200 viewers.
 The limit was 93% of the *higher* of two windows, and refused viewers retry, so the audience rose to every peak.
 
 ## The simulation
@@ -27,7 +27,7 @@ by up to the noise. The left columns have the mean of the stalled viewers. The r
 
 ## Real machines refused too early
 
-Without a floor, the simulation's best rule admitted only 61 to 87% of a core's capacity on a 32-vCPU AMD EPYC VM (Zen 3), where single windows are slow without any consequence.
+Without a floor, the simulation's best rule admitted only 62 to 88% of a core's capacity on a 32-vCPU AMD EPYC VM (Zen 3), where single windows are slow without any consequence.
 So three floors ran side by side on `match`, for 36 s on two cores each. The loads are shares of the audience whose CPU time at 3,800 viewers would fill the cores.
 
 | Load | No floor | 85% | 93%, which is no margin |

@@ -358,7 +358,9 @@ impl<H: Handler> Worker<H> {
             let (connection_id, result) = (slot.id, slot.connection.receive(&mut self.buffers));
             let (mut open_count, has_unread_input) = (0, slot.connection.has_unread_input());
             slot.connection.session.visit_exchanges(|_| open_count += 1);
-            self.table.scheduler.record_open_requests(index, open_count);
+            self.table
+                .scheduler
+                .record_open_requests(index, open_count, self.table.step_time);
             let request_count = self.buffers.context.requests.len();
             report.request_count += request_count;
             self.dispatch_requests(index);

@@ -76,7 +76,9 @@ pub struct Admission {
     pub connection_count: usize,
     /// The sum of their weights. All further counts and limits are weighted too.
     admitted_count: usize,
-    /// Those of them that are new and starting.
+    /// The part of that sum which refuses only clients that resume. See [`Client::count_unproven_clients`].
+    unproven_count: usize,
+    /// The connections that are new and starting, without weights.
     starting_count: usize,
     /// The active connections that were shed or refused, at the last sample.
     waiting_count: usize,
@@ -103,6 +105,7 @@ impl Admission {
         Self {
             connection_count: 0,
             admitted_count: 0,
+            unproven_count: 0,
             starting_count: 0,
             waiting_count: 0,
             shed_total: 0,
@@ -117,6 +120,10 @@ impl Admission {
             client_usage: 0,
             usage_period_start: now,
         }
+    }
+
+    fn count_proven_clients(&self) -> usize {
+        self.admitted_count.saturating_sub(self.unproven_count)
     }
 
     fn update_utilization(&mut self, slowest_share: Option<f64>, now: Instant) {
@@ -138,7 +145,12 @@ impl Admission {
 impl Client {
     /// Returns the connections that it adds to those which are new and starting.
     fn count_startups(&self, now: Instant) -> usize {
-        self.connection_count * self.weight * usize::from(self.is_new && self.is_starting(now))
+        self.connection_count * usize::from(self.is_new && self.is_starting(now))
+    }
+
+    /// Returns the part of its weight that rests only on its first requests, which may cost nothing.
+    fn count_unproven_clients(&self, now: Instant) -> usize {
+        (self.weight - 1) * usize::from(self.is_starting(now))
     }
 
     pub(super) fn to_member(&self, now: Instant) -> Option<Member> {
@@ -174,7 +186,7 @@ impl Scheduler {
 
     /// Derives the clients that the connection at `index` carries from its `open_count` unanswered requests.
     /// Call it before these can be admitted.
-    pub fn record_open_requests(&mut self, index: usize, open_count: usize) {
+    pub fn record_open_requests(&mut self, index: usize, open_count: usize, now: Instant) {
         if open_count <= MAX_CLIENT_REQUEST_COUNT {
             return;
         }
@@ -184,6 +196,7 @@ impl Scheduler {
         client.weight += added_count;
         if client.is_admitted() {
             self.admission.admitted_count += added_count;
+            self.admission.unproven_count += added_count * usize::from(client.is_starting(now));
         }
     }
 
@@ -225,7 +238,7 @@ impl Scheduler {
                     _ => (now + STARTUP_DURATION).max(seniority.0 + FIRST_LOAD_DURATION),
                 };
             }
-            if now < self.admission.strict_until {
+            if client.is_shared() && now < self.admission.strict_until {
                 // Refusals spread the requests of a proxy's clients, which hides their number.
                 let mean_weight =
                     self.admission.admitted_count / self.admission.connection_count.max(1);
@@ -241,7 +254,7 @@ impl Scheduler {
                 self.admission.starting_count += client.count_startups(now);
             }
             self.admission.admitted_count += client.weight;
-            self.meter.record_admission(client.weight);
+            self.admission.unproven_count += client.count_unproven_clients(now);
         } else {
             client.status = match applicant {
                 _ if client.is_interrupted() => client.status,
@@ -278,18 +291,20 @@ impl Scheduler {
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
         let (mut members, mut total_usage) = (Vec::with_capacity(self.clients.len()), 0);
         (self.admission.starting_count, self.admission.waiting_count) = (0, 0);
+        self.admission.unproven_count = 0;
         for (_, client) in &mut self.clients {
-            if now < client.turn_time + ACTIVITY_TIMEOUT {
-                members.extend(client.to_member(now));
-                self.admission.starting_count += client.count_startups(now);
-                self.admission.waiting_count += client.weight
-                    * usize::from(client.is_interrupted() || client.status == Status::Refused);
-            }
             if is_new_period {
                 total_usage += std::mem::take(&mut client.usage);
                 if client.is_admitted() {
                     client.weight = std::mem::replace(&mut client.period_weight, 1);
                 }
+            }
+            if now < client.turn_time + ACTIVITY_TIMEOUT {
+                members.extend(client.to_member(now));
+                self.admission.unproven_count += client.count_unproven_clients(now);
+                self.admission.starting_count += client.count_startups(now);
+                self.admission.waiting_count += client.weight
+                    * usize::from(client.is_interrupted() || client.status == Status::Refused);
             }
         }
         let admitted_count = sum_weights(&members, |_| true);
@@ -304,7 +319,9 @@ impl Scheduler {
             self.admission.client_usage = total_usage / admitted_count.max(1) as u64;
             self.admission.usage_period_start = now;
         }
-        let times = self.meter.finish_sample(established_count, admitted_count);
+        let times = self
+            .meter
+            .finish_sample(established_count, self.admission.count_proven_clients());
         self.admission
             .update_utilization(self.protection.slowest_share, now);
         let limit = self.meter.compute_limit(self.admission.utilization);
@@ -443,8 +460,13 @@ impl Scheduler {
             (Applicant::New, _) => (self.compute_ordinary_limit())
                 .map(|limit| limit.saturating_sub(self.count_waiting_arrivals())),
         };
-        limit.is_none_or(|limit| admission.admitted_count < limit)
-            && (applicant != Applicant::New || self.has_startup_room(is_retry))
+        match applicant {
+            Applicant::New => {
+                limit.is_none_or(|limit| admission.count_proven_clients() < limit)
+                    && self.has_startup_room(is_retry)
+            }
+            _ => limit.is_none_or(|limit| admission.admitted_count < limit),
+        }
     }
 
     /// Returns the limit for new clients while nobody is being refused.

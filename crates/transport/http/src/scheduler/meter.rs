@@ -20,7 +20,9 @@ pub const LONG_SAMPLE_COUNT: usize = 60;
 pub const MIN_UTILIZATION: f64 = 0.1;
 /// The first connections of a crowd are still costly when they become established.
 const MIN_ESTABLISHED_SHARE: f64 = 0.4;
-/// If too few are established for an estimate, a thread that is this busy counts the others like them.
+/// A startup costs at most as much as this many seconds of an established connection.
+const MAX_STARTUP_COST_S: f64 = 5.0;
+/// If too few of many connections are established for an estimate, a thread that is this busy counts them all.
 const SATURATED_SHARE: f64 = 0.95;
 const STEADY_ESTABLISHED_SHARE: f64 = 0.8;
 /// The mean cost of fewer connections says little about the next one, so a lower limit applies only to a
@@ -57,8 +59,7 @@ struct Sample {
     /// By [`Activity`].
     sent_bytes: [u64; 4],
     arrival_count: usize,
-    /// The weights of the connections that were admitted, and of the admitted ones that closed.
-    admission_count: usize,
+    /// The weights of the admitted connections that closed.
     departure_count: usize,
     /// The first applications of new clients, less those of resuming ones.
     new_majority: isize,
@@ -128,10 +129,6 @@ impl LoadMeter {
 
     pub fn record_applicant(&mut self, is_new: bool, weight: usize) {
         self.current.new_majority += weight as isize * if is_new { 1 } else { -1 };
-    }
-
-    pub fn record_admission(&mut self, weight: usize) {
-        self.current.admission_count += weight;
     }
 
     pub fn record_departure(&mut self, weight: usize) {
@@ -264,21 +261,23 @@ impl Sample {
             let turn_s = times.turn_scale * self.turn_times[index].as_secs_f64();
             (turn_s + times.link_s_per_byte * self.sent_bytes[index] as f64) / times.elapsed_s
         });
-        // The startups of clients that replace others never end.
+        // The startups of clients that replace others never end. Downloads count as startups too, but take
+        // any time that is left.
         let replacing_share =
-            (self.departure_count as f64 / self.admission_count.max(1) as f64).min(1.0);
+            (MAX_STARTUP_COST_S * self.departure_count as f64 * established_share
+                / self.established_seconds.max(f64::EPSILON))
+            .min(startup_share);
         let estimate = Estimate {
-            established_share: established_share + replacing_share * startup_share,
+            established_share: established_share + replacing_share,
             refusal_share: refusal_share.min(MAX_REFUSAL_SHARE),
             established_count: self.established_seconds / times.elapsed_s,
             admitted_count: self.admitted_seconds / times.elapsed_s,
         };
-        let is_representative =
-            self.established_seconds >= MIN_ESTABLISHED_SHARE * self.admitted_seconds;
-        if established_share >= MIN_UTILIZATION && is_representative {
-            return Some(estimate);
+        if self.established_seconds >= MIN_ESTABLISHED_SHARE * self.admitted_seconds {
+            return (established_share >= MIN_UTILIZATION).then_some(estimate);
         }
-        (established_share + refusal_share + startup_share >= SATURATED_SHARE).then_some(Estimate {
+        let is_saturated = established_share + refusal_share + startup_share >= SATURATED_SHARE;
+        (is_saturated && estimate.admitted_count >= MIN_LIMIT as f64).then_some(Estimate {
             established_share: established_share + startup_share,
             established_count: estimate.admitted_count,
             ..estimate
@@ -298,7 +297,6 @@ impl AddAssign for Sample {
             *count += other_count;
         }
         self.arrival_count += other.arrival_count;
-        self.admission_count += other.admission_count;
         self.departure_count += other.departure_count;
         self.new_majority += other.new_majority;
         self.established_seconds += other.established_seconds;

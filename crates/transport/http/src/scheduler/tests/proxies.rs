@@ -16,7 +16,7 @@ impl Thread {
             for index in 0..count {
                 self.scheduler.schedule_input(index, self.now);
                 let turn = self.scheduler.poll_turn(self.now).unwrap();
-                (self.scheduler).record_open_requests(index, report.request_count);
+                (self.scheduler).record_open_requests(index, report.request_count, self.now);
                 self.scheduler.expect_input(index);
                 self.now += Duration::from_millis(turn_ms);
                 self.scheduler.finish_turn(turn, report, self.now);
@@ -29,7 +29,8 @@ impl Thread {
     /// Returns whether a new connection with `open_count` requests is admitted.
     fn apply_for_admission(&mut self, applicant: Applicant, open_count: usize) -> bool {
         let index = self.scheduler.add_client(false, self.now);
-        self.scheduler.record_open_requests(index, open_count);
+        self.scheduler
+            .record_open_requests(index, open_count, self.now);
         (self.scheduler.admit_client(index, applicant, self.now)).is_some()
     }
 }
@@ -58,7 +59,7 @@ fn saturated_thread_without_established_connections_is_full() {
 #[test]
 fn input_of_a_shared_connection_is_not_deferred() {
     let mut thread = Thread::with_clients(2);
-    thread.scheduler.record_open_requests(1, 400);
+    thread.scheduler.record_open_requests(1, 400, thread.now);
     thread.start_round(333, &[0, 1]);
     thread.serve_turn(SMALL_PARTS);
     thread.scheduler.schedule_input(1, thread.now);
@@ -75,7 +76,7 @@ fn shared_connection_beside_single_clients_keeps_its_seniority() {
     for _ in 0..3 {
         thread.start_round(333, &Vec::from_iter(1..400));
         while thread.serve_turn(single_report).is_some() {}
-        thread.scheduler.record_open_requests(0, 400);
+        thread.scheduler.record_open_requests(0, 400, thread.now);
         thread.scheduler.schedule_input(0, thread.now);
         thread.serve_turn(TurnReport {
             sent_bytes: 100 << 20,
@@ -164,4 +165,60 @@ fn unprotected_connection_is_shed_at_its_first_late_turn_if_that_costs_as_much_a
         assert_eq!(thread.serve_turn(report).unwrap().kind, TurnKind::Minimal);
         assert_eq!(thread.scheduler.count_shed_clients(), expected_count);
     }
+}
+
+#[test]
+fn few_downloads_that_saturate_the_thread_refuse_nobody() {
+    let mut thread = Thread::with_clients(50);
+    (2..50).for_each(|index| thread.scheduler.remove_client(index));
+    thread.serve_behind(2, LARGE_BODY, 50);
+    assert!((0..20).all(|_| thread.apply_for_admission(Applicant::New, 1)));
+}
+
+#[test]
+fn downloads_on_short_connections_hardly_lower_the_limit() {
+    let mut thread = Thread::with_clients(100);
+    for count in 0..80 {
+        thread.start_round(333, &Vec::from_iter(0..100));
+        while let Some(turn) = thread.scheduler.poll_turn(thread.now) {
+            thread.now += Duration::from_micros(200);
+            thread.scheduler.finish_turn(turn, LARGE_BODY, thread.now);
+        }
+        if count % 5 == 0 {
+            assert!(thread.apply_for_admission(Applicant::Resuming, 1));
+        }
+        for _ in 0..40 {
+            thread.scheduler.schedule_input(100, thread.now);
+            let turn = thread.scheduler.poll_turn(thread.now).unwrap();
+            thread.now += Duration::from_millis(2);
+            thread.scheduler.finish_turn(turn, LARGE_BODY, thread.now);
+        }
+        if count % 5 == 4 {
+            thread.scheduler.remove_client(100);
+        }
+        thread.scheduler.finish_sample(thread.now);
+    }
+    // The established clients take a fifth of the thread.
+    assert!(thread.scheduler.get_load(thread.now).admission_limit > Some(400));
+}
+
+#[test]
+fn single_client_beside_proxies_counts_once_after_a_refusal() {
+    let mut thread = Thread::with_clients(40);
+    thread.serve_behind(40, SMALL_PARTS, 2);
+    while thread.apply_for_admission(Applicant::Resuming, 400) {}
+    let last_index = thread.scheduler.clients.len();
+    (40..last_index).for_each(|index| thread.scheduler.remove_client(index));
+    thread.sleep_for(1);
+    thread.scheduler.finish_sample(thread.now);
+    assert!((0..100).all(|_| thread.apply_for_admission(Applicant::New, 1)));
+}
+
+#[test]
+fn first_requests_of_a_connection_refuse_no_new_client() {
+    let mut thread = Thread::with_clients(50);
+    thread.measure_load(50, 30);
+    assert!(thread.apply_for_admission(Applicant::Resuming, 500));
+    assert!(thread.apply_for_admission(Applicant::New, 1));
+    assert!(!thread.apply_for_admission(Applicant::Resuming, 1));
 }
