@@ -62,7 +62,7 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(6);
 const USAGE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_USAGE_FACTOR: u64 = 16;
 const MIN_USAGE_ALLOWANCE: u64 = 8 << 20;
-/// A shared connection may also use this multiple of the mean for each of its clients.
+/// A shared connection may also use this multiple of the median for each of its clients.
 const MAX_SHARED_USAGE_FACTOR: u64 = 2;
 /// A client keeps a reload and a media request open for each of two tracks.
 const CLIENT_REQUEST_COUNT: usize = 4;
@@ -95,7 +95,7 @@ pub struct Admission {
     /// When the latest crowd of resuming clients began to arrive.
     crowd_time: Option<Instant>,
     usage_allowance: u64,
-    /// The mean usage of the last period for each unit of weight.
+    /// The median usage of the last period for each unit of weight, which no single connection can raise.
     client_usage: u64,
     usage_period_start: Instant,
 }
@@ -292,10 +292,13 @@ impl Scheduler {
         let (mut members, mut total_usage) = (Vec::with_capacity(self.clients.len()), 0);
         (self.admission.starting_count, self.admission.waiting_count) = (0, 0);
         self.admission.unproven_count = 0;
+        let mut client_usages = Vec::new();
         for (_, client) in &mut self.clients {
             if is_new_period {
-                total_usage += std::mem::take(&mut client.usage);
+                let usage = std::mem::take(&mut client.usage);
+                total_usage += usage;
                 if client.is_admitted() {
+                    client_usages.extend((usage > 0).then(|| usage / client.weight as u64));
                     client.weight = std::mem::replace(&mut client.period_weight, 1);
                 }
             }
@@ -316,7 +319,11 @@ impl Scheduler {
         if is_new_period {
             let mean_usage = total_usage / members.len().max(1) as u64;
             self.admission.usage_allowance = MIN_USAGE_ALLOWANCE.max(MAX_USAGE_FACTOR * mean_usage);
-            self.admission.client_usage = total_usage / admitted_count.max(1) as u64;
+            client_usages.sort_unstable();
+            self.admission.client_usage = client_usages
+                .get(client_usages.len() / 2)
+                .copied()
+                .unwrap_or(0);
             self.admission.usage_period_start = now;
         }
         let times = self

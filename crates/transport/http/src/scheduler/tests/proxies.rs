@@ -222,3 +222,19 @@ fn first_requests_of_a_connection_refuse_no_new_client() {
     assert!(thread.apply_for_admission(Applicant::New, 1));
     assert!(!thread.apply_for_admission(Applicant::Resuming, 1));
 }
+
+#[test]
+fn download_with_many_open_requests_cannot_raise_its_own_allowance() {
+    let mut thread = Thread::with_clients(41);
+    let download_bytes = 100 << 20;
+    for _ in 0..3 {
+        thread.start_round(333, &Vec::from_iter(1..41));
+        while thread.serve_turn(LARGE_BODY).is_some() {}
+        thread.scheduler.record_open_requests(0, 200, thread.now);
+        thread.scheduler.clients[0].usage = download_bytes;
+        thread.sleep_for(1000);
+        thread.scheduler.finish_sample(thread.now);
+    }
+    thread.scheduler.clients[0].usage = download_bytes / 2;
+    assert!(!(thread.scheduler.admission).allows_usage(&thread.scheduler.clients[0]));
+}
