@@ -96,6 +96,7 @@ fn media_of_both_sides_of_a_step_is_published_once_and_in_order() {
         2_000_014_979,
         2_100_006_422,
         2_200_009_385,
+        3_100_009_444,
     ]);
 }
 
@@ -140,6 +141,11 @@ fn last_audio_of_a_run_precedes_its_restart() {
 }
 
 #[test]
+fn overlap_in_a_request_that_is_repeated_after_a_restart_shifts_no_track() {
+    assert_named_seeds_pass(&[3_200_002_042]);
+}
+
+#[test]
 fn key_frame_after_an_overlap_starts_a_segment() {
     assert_named_seeds_pass(&[2_000_010_195, 2_100_004_320]);
 }
@@ -149,10 +155,12 @@ fn key_frame_after_an_overlap_starts_a_segment() {
 fn known_failures_with_run_names_pass() {
     assert_named_seeds_pass(&[
         7_008_599,
+        98_000_019,
         1_100_000_722,
         2_000_003_538,
         2_000_004_264,
         2_100_012_415,
+        3_400_000_466,
     ]);
 }
 
