@@ -1,0 +1,16 @@
+# TS1, TS2 and TS3: an edge with room refused viewers
+
+**Found by** a model tester of the [changed admission](../admission-margin.md), which had caused all three. No release has them.
+
+| ID | Trigger | Cause | Fix |
+|---|---|---|---|
+| TS1 | Three downloaders fill the link. | Their work counted as startups, which a saturated thread and any departure turned into established work. | That needs 32 connections, of which few are established. A departure counts for at most 5 s of a viewer. |
+| TS2 | One refusal beside a proxy | Every admitted connection then got the mean weight, which caused the next refusal. | Only a shared connection does. |
+| TS3 | A client opens 500 reloads on each new connection. | They counted as 125 viewers at once. | In its first second, that weight refuses only clients that resume. |
+
+A connection's allowance also grew with its own usage, through the mean for each viewer. It now follows the median.
+
+**Not fixed, and older.** One connection with 200 downloads (TS5) starves established viewers. The suspect is that each of its bodies gets half of its length after
+600 ms, ahead of live work. A downloader with a new connection for each segment (TS6) always has the priority of a first load.
+
+**Tests.** Five in `scheduler::tests::proxies`, from `few_downloads_that_saturate_the_thread_refuse_nobody` on, and the cases.
