@@ -144,7 +144,9 @@ async def run_scenario(cluster):
     elif TRIGGER == "held":
         jobs += [start_viewers(index / 20) for index in range(50)] + ([] if IS_CONTROL else [hold_reloads(500, 100)])
     elif TRIGGER == "parallel":
-        jobs += [start_viewers(0.5 + index / 20) for index in range(40)] + ([] if IS_CONTROL else [download_in_parallel()])
+        jobs += [start_viewers(0.5 + index / 20) for index in range(40)] + (
+            [] if IS_CONTROL else [download_in_parallel()]
+        )
     elif not IS_CONTROL:
         jobs += [download_segments() for _ in range(3 if TRIGGER == "downloads" else 1)]
     tasks = [*map(asyncio.create_task, jobs)]
