@@ -47,9 +47,9 @@ the rest looked like a track that had missed the step. That end now includes the
 `jump_forward_stops_the_stream_only_while_a_request_is_missing`, `track_that_starts_at_a_step_back_is_published` and
 `wrapped_time_and_shift_survive_a_restart`. `overlapping_runs_keep_all_properties` is no longer ignored.
 
-**A change to the checker.** Property 6 does not owe a track that a rival run lacks, if that rival delivers a further one. It counted a track as undelivered once
-its section had got 507, although the gateway keeps such a section in memory, and the origins recorded the whole track. Only one run can be published, so a track
-that is recorded to its end now counts as delivered (2100001546, 1100005463).
+**A change to the checker.** A gateway keeps a section in memory although it has answered 507 for it. Property 6 took that track as undelivered, and demanded the tracks of another
+run, although only one run can be published (2100001546, 1100005463). If a section arrived during write errors, and gives its run a track that the other lacks, all tracks of
+that run may now be published instead. A first version exempted a track whenever the rival's was recorded, which a reviewer found weaker, since it rested on the system's own output.
 
 **Cost.** An append grows by about 80 bytes, and a reply by twice that for each track. A track whose timestamps are over three target durations from the others'
 begins 3.5 s later.
@@ -66,6 +66,7 @@ begins 3.5 s later.
 | 3400014907, 2000004264 | At a switch between locked encoders, the new one's first sample has been delayed by an overlap, so one frame's time is presented twice. Skipping its whole part would be worse. |
 | 3400012871, 2100002361 | Two locked encoders' frames differ by the 1 ms that counts as rounding, so that skip is not declared. |
 | 3400000466 | After a recovery and a step of the wall clock, two locked runs do not count as one timeline, and 1.6 s of audio are repeated. The cause is not traced. |
+| 2100008387 | Two gateways get the two sides of a step back in different orders during an outage, and a sample is published twice. The exact cause is not traced. |
 | 2000003538 | A crash loses the media around a step back, so nothing shows that the run was steady, and its standby on the same gateway is replayed as a restart. |
 | 2100012415, 2000004025 | A fragment waits in memory at a step for up to 3.5 s, and a crash then loses it. It has had no reply. |
 | 3400014119, 2200005220 | A standby with more tracks takes over late. The cause is not traced. |

@@ -100,6 +100,18 @@ impl<'a> Input<'a> {
         crashes.any(|(times_us, _)| interval_us.contains(&times_us.start))
     }
 
+    /// Whether the section of a track has arrived while its gateway's disk failed.
+    pub fn has_unstored_section(&self, run: usize, track: usize) -> bool {
+        self.tracks[run][track].section.iter().any(|receipt| {
+            let kind = FaultKind::WriteErrors {
+                gateway: receipt.gateway,
+            };
+            let interval_us = receipt.time_us..receipt.time_us + REACTION_US;
+            (self.scenario.faults.iter())
+                .any(|fault| fault.kind == kind && fault.overlaps(&interval_us))
+        })
+    }
+
     /// Returns the arrivals of the fragment that holds the sample `id`.
     pub fn get_receipts(&self, id: SampleId) -> &[Receipt] {
         let index = self.scenario.get_track(id).find_fragment(id.index);

@@ -163,10 +163,7 @@ impl Checker<'_> {
         // Only one run is published. If another delivers a track that `run` lacks, that may be the one.
         let list_roles = |other: &Run| {
             let tracks = other.tracks.iter().filter(|track| {
-                // A gateway may use a section that it has failed to store.
-                track.samples.last().is_some_and(|&id| {
-                    self.input.is_publishable(id) || self.output.recorded_at_us[id].is_some()
-                })
+                (track.samples.last()).is_some_and(|id| self.input.is_publishable(*id))
             });
             BTreeSet::from_iter(tracks.map(|track| track.role))
         };
@@ -176,11 +173,37 @@ impl Checker<'_> {
             .runs
             .iter()
             .filter(|other| other.settings.is_final);
-        let rivals = final_runs
+        let rivals = (final_runs.clone())
             .map(list_roles)
             .filter(|roles| !roles.is_subset(&own_roles));
         let roles = rivals.fold(own_roles.clone(), |roles, other| &roles & &other);
-        for &role in &roles {
+        let times_us = (faults_end_us, deadline_us);
+        // A gateway may use a section that it has failed to store. If that gives a run a track that `run`
+        // lacks, all tracks of that run may be published instead.
+        let mut alternatives = final_runs.filter(|other| {
+            (other.tracks.iter().enumerate()).any(|(index, track)| {
+                !own_roles.contains(track.role)
+                    && self.input.has_unstored_section(other.settings.id, index)
+            })
+        });
+        let result = self.check_roles_resume(&roles, times_us);
+        if result.is_err()
+            && alternatives.any(|other| {
+                let roles = BTreeSet::from_iter(other.tracks.iter().map(|track| track.role));
+                self.check_roles_resume(&roles, times_us).is_ok()
+            })
+        {
+            return Ok(1);
+        }
+        result.map(|()| (!roles.is_empty()).into())
+    }
+
+    fn check_roles_resume(
+        &self,
+        roles: &BTreeSet<&str>,
+        (faults_end_us, deadline_us): (i64, i64),
+    ) -> Verdict {
+        for &role in roles {
             let samples = self.output.tracks.iter().flatten();
             let samples = samples.filter(|sample| self.scenario.get_track(sample.id).role == role);
             let samples = Vec::from_iter(samples.filter(|sample| sample.time_us > faults_end_us));
@@ -215,7 +238,7 @@ impl Checker<'_> {
                 "track {role} skips at capture time {covered_us}, and the faults end at {faults_end_us}"
             );
         }
-        Ok((!roles.is_empty()).into())
+        Ok(())
     }
 
     /// Property 7: while some run sends usable media, the stream advances within three target durations.
