@@ -36,18 +36,37 @@ The first version broke 100 more seeds: a new field of the stored track had the 
 | 2000011737, 2000008213 | A standby that uploads 4 s at once, in a stream with 2 s segments, counted as stopped during the handover to it. The stream froze for 3 s in every 4. | Until a source has had three uploads, its newest burst gives its interval. |
 | 2000014687, 2100007461 | Tracks that are named by index put two runs' audio into different tracks, so the larger ladder never took over. | Equal formats count as one track. |
 | 2000011334 | After a switch between locked runs, the audio began under another name. Its track stayed attached to the old name, and silent for good. | The track is detached. |
+| 3100009444 | A track's first position was stored only after 2 s, so a restart missed a step that followed its spool. | It is stored at once. |
+| 3200002042 | After a restart, a repeated request overlapped the stored position by a frame, and the spool had later media. That looked like a step, and shifted the track for good. | An overlap of a stored position is no step. |
 | 2100004320, 2000010195 | A frame that was declared too long counted as having passed the next key frame, so no segment began there. | Only half of the last sample counts, under the rules of version 4. |
 
 The shorter wait first shifted a late request by 602 s (1000000100): the period's end had been taken from the media that had arrived, so
 the rest looked like a track that had missed the step. That end now includes the time that the arrivals show as missing.
 
-**Tests.** `media_of_both_sides_of_a_step_is_published_once_and_in_order` and the five after it in the simulation,
+**Tests.** `media_of_both_sides_of_a_step_is_published_once_and_in_order` and the six after it in the simulation,
 `jump_forward_stops_the_stream_only_while_a_request_is_missing`, `track_that_starts_at_a_step_back_is_published` and
 `wrapped_time_and_shift_survive_a_restart`. `overlapping_runs_keep_all_properties` is no longer ignored.
 
-**A change to the checker.** Property 6 does not owe a track that a rival run lacks, if that rival delivers a further one. It counted a track as undelivered once
-its section had got 507, although the gateway keeps such a section in memory, and the origins recorded the whole track. Only one run can be published, so a track
-that is recorded to its end now counts as delivered (2100001546, 1100005463).
+**A change to the checker.** A gateway keeps a section in memory although it has answered 507 for it. Property 6 took that track as undelivered, and demanded the tracks of another
+run, although only one run can be published (2100001546, 1100005463). If a section arrived during write errors, and gives its run a track that the other lacks, all tracks of
+that run may now be published instead. A first version exempted a track whenever the rival's was recorded, which a reviewer found weaker, since it rested on the system's own output.
 
 **Cost.** An append grows by about 80 bytes, and a reply by twice that for each track. A track whose timestamps are over three target durations from the others'
 begins 3.5 s later.
+
+## Result, and what remains
+
+| Seeds that nobody had debugged against, with run names | Failed | Before |
+|---|---|---|
+| 15,000 from 3,400,000,000, with steps and overlaps | 6 | 32 of 15,000 others |
+| 30,000 from 98,000,000, without | 1 | 6 of 50,000 others |
+
+| Seeds | What happens |
+|---|---|
+| 3400014907, 2000004264 | At a switch between locked encoders, the new one's first sample has been delayed by an overlap, so one frame's time is presented twice. Skipping its whole part would be worse. |
+| 3400012871, 2100002361 | Two locked encoders' frames differ by the 1 ms that counts as rounding, so that skip is not declared. |
+| 3400000466 | After a recovery and a step of the wall clock, two locked runs do not count as one timeline, and 1.6 s of audio are repeated. The cause is not traced. |
+| 2100008387 | Two gateways get the two sides of a step back in different orders during an outage, and a sample is published twice. The exact cause is not traced. |
+| 2000003538 | A crash loses the media around a step back, so nothing shows that the run was steady, and its standby on the same gateway is replayed as a restart. |
+| 2100012415, 2000004025 | A fragment waits in memory at a step for up to 3.5 s, and a crash then loses it. It has had no reply. |
+| 3400014119, 2200005220 | A standby with more tracks takes over late. The cause is not traced. |
