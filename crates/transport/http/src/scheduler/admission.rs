@@ -80,7 +80,7 @@ pub struct Admission {
     unproven_count: usize,
     /// The connections that are new and starting, without weights.
     starting_count: usize,
-    /// The active connections that were shed or refused, at the last sample.
+    /// The active connections that were shed or refused, at the last sample, less those admitted since.
     waiting_count: usize,
     pub shed_total: u64,
     /// The share of the thread, at its present speed, up to which new clients are admitted.
@@ -238,6 +238,8 @@ impl Scheduler {
                     _ => (now + STARTUP_DURATION).max(seniority.0 + FIRST_LOAD_DURATION),
                 };
             }
+            let waiting_count = &mut self.admission.waiting_count;
+            *waiting_count = waiting_count.saturating_sub(client.weight * usize::from(is_retry));
             if client.is_shared() && now < self.admission.strict_until {
                 // Refusals spread the requests of a proxy's clients, which hides their number.
                 let mean_weight =
@@ -336,9 +338,8 @@ impl Scheduler {
             .min((RECENT_AUDIENCE_FACTOR * admitted_count as f64) as usize);
         self.protection.record_delay(self.measure_delay(now));
         let had_shortage = self.protection.has_shortage();
-        let is_overloaded = now < self.admission.strict_until;
-        (self.protection).finish_sample(times, &mut members, is_overloaded);
-        self.exclude_crowd(is_overloaded, now);
+        self.protection.finish_sample(times, &mut members);
+        self.exclude_crowd(now);
         if had_shortage || self.protection.has_shortage() {
             self.reclassify_clients(now);
         }
@@ -428,14 +429,14 @@ impl Scheduler {
 
     /// Leaves a crowd that resumes unprotected if it may not fit. Its startups and the backlog that it has caused
     /// would otherwise make the established clients late in the next large round.
-    fn exclude_crowd(&mut self, is_overloaded: bool, now: Instant) {
+    fn exclude_crowd(&mut self, now: Instant) {
         let is_arriving = self.meter.are_arrivals_resuming();
         let is_recent = |time: Instant| now < time + CROWD_DURATION;
         let crowd_time = &mut self.admission.crowd_time;
         *crowd_time = (crowd_time.filter(|&time| is_arriving || is_recent(time)))
             .or(is_arriving.then(|| now - SAMPLE_INTERVAL));
         if let Some(time) = crowd_time.filter(|&time| is_recent(time))
-            && (is_overloaded || self.protection.has_shortage())
+            && (now < self.admission.strict_until || self.protection.has_shortage())
         {
             self.protection.exclude_from(time - STARTUP_DURATION);
         }

@@ -12,8 +12,8 @@ use super::link::WriteRates;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The window of the reported utilization, in samples.
 const REPORT_SAMPLE_COUNT: usize = 10;
-/// The limit is the higher of those from two windows, so it rises quickly and ignores a short burst.
-/// Both are multiples of the usual 2 s between the largest rounds.
+/// The limit is the highest of those from these windows and one between them, so it rises quickly and ignores
+/// a short burst, such as that after a slowdown. All are multiples of the usual 2 s between the largest rounds.
 pub const SHORT_SAMPLE_COUNT: usize = 20;
 pub const LONG_SAMPLE_COUNT: usize = 60;
 /// Below this, too much of the utilization is independent of the audience for a prediction.
@@ -169,13 +169,20 @@ impl LoadMeter {
         self.samples.push_front(sample);
         self.valid_count = LONG_SAMPLE_COUNT.min(self.valid_count + 1);
         self.report = self.sum_samples(REPORT_SAMPLE_COUNT);
-        let [short, long] = [SHORT_SAMPLE_COUNT, SHORT_SAMPLE_COUNT.max(self.valid_count)]
-            .map(|count| self.sum_samples(count).to_estimate());
-        self.recent_estimate = short;
-        self.estimate = short.map(|short| {
-            long.filter(|long| long.compute_limit(1.0) > short.compute_limit(1.0))
-                .unwrap_or(short)
+        let max_count = SHORT_SAMPLE_COUNT.max(self.valid_count);
+        let estimates = [
+            SHORT_SAMPLE_COUNT,
+            2 * SHORT_SAMPLE_COUNT,
+            LONG_SAMPLE_COUNT,
+        ]
+        .map(|count| self.sum_samples(count.min(max_count)).to_estimate());
+        self.recent_estimate = estimates[0];
+        let highest = (estimates.into_iter().flatten()).max_by(|first, second| {
+            first
+                .compute_limit(1.0)
+                .total_cmp(&second.compute_limit(1.0))
         });
+        self.estimate = self.recent_estimate.and(highest);
         sample.get_times()
     }
 

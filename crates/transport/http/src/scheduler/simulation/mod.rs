@@ -193,7 +193,17 @@ fn audience_beyond_a_varying_capacity_is_refused_before_it_stalls() {
     (outcomes.iter()).for_each(|outcome| assert_admitted_share(outcome, 20..40, 0.75));
     let players = outcomes.iter().flat_map(|outcome| &outcome.groups[0]);
     let admitted = Vec::from_iter(players.filter(|player| player.has_joined()).cloned());
-    assert!(compute_percent(&admitted, |player| !player.has_stalled) >= 97);
+    assert!(compute_percent(&admitted, |player| !player.has_stalled) >= 99);
+}
+
+#[test]
+fn edge_that_refuses_clients_absorbs_a_slowdown_like_any_other() {
+    let setup = Setup {
+        speeds: vec![(24.0..25.5, 0.87)],
+        duration_s: 30.0,
+        ..create_setup(0.8, &[create_group(0.4, 14.0..18.0)])
+    };
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups[..2]));
 }
 
 #[test]
