@@ -112,6 +112,7 @@ reproduction scripts that entries name and `tests/cases/` no longer has are in c
 - [The cup final on real machines](cup-final.md), and [its figures before 0.2.0](cup-final-before-0.2.0.md)
 - [Measurements of release 0.1.0](measurements-0.1.md)
 - [Measurements before the order by reserves](measurements-0.2.md)
+- [Measurements of commit 22bfd896](measurements-22bfd896.md)
 - [Design audit](audit-design.md)
 - [Audit of assumptions, and review of changed tests](audit-assumptions.md)
 - [Audit: a new user](audit-new-user.md)

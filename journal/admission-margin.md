@@ -38,6 +38,20 @@ So three floors ran side by side on `match`, for 36 s on two cores each. The loa
 
 The floor is 80%, and ends with the first refusal. **The cost:** on a host whose speed varies, the edge refuses some audiences that it would have carried.
 
+## The margin made an old rule harmful
+
+While anybody was refused, the protection tolerated a backlog of 15 ms instead of 150 to 300, because the newest viewers were then there only by a fast moment's chance. With the margin, refusals begin
+while the thread has room, and that rule starved the newest at every small slowdown. The comparison in [Performance](../docs/performance.md#results) still had it: beyond its capacity, 0.2.0 stalled fewer viewers. These are the means of 24 seeds.
+
+| Stalled viewers | 1,250 arrive, noise 15% | 1,250, 25% | Three slowdowns of a full edge | The oldest 400 at half of the CPU, 20% |
+|---|---|---|---|---|
+| With the rule | 13 | 21 | 135 | 36 |
+| Without its backlog | 1.5 | 1.4 | 54 | 26 |
+| Nor its stricter correction | 0 | 0 | 60 | 22 |
+
+Deleting it exposed two faults at the end of an overload. Readmitted viewers still counted as waiting until the next sample. And whole-segment players that had waited load their segments
+in the same 2 s, which lowered the limit. It now also has a window of 4 s.
+
 ## Proxies
 
 A connection now counts for a quarter of its open requests, if it has over 16. These were the further steps, in single runs of `proxy-failover-under-quota` on a busy host.
@@ -66,7 +80,18 @@ with 4.8 instead of 7.7 stalled viewers. Its startups now follow an even pace, b
 | A correction in proportion to the measured delay | After a pause in a surge, 68 to 80 viewers stalled instead of 39. |
 | The ordinary limit whenever all who wait would fit | It ends every margin: 130 stalled instead of 14. |
 
-Half of the CPU at 80% did not improve: with 20% of noise, 33 of the oldest 400 stall, against 27 at a5366546.
+Half of the CPU at 80% hardly improved: with 20% of noise, 22 of the oldest 400 stall, against 27 at a5366546.
+
+## What stands in the way of the targets
+
+| Target against c4b66b60 | Result | What stands in the way |
+|---|---|---|
+| `internet`: twice the viewers | Met, at over 3.6 times, and 1.8 times from the roofline | |
+| Bursts: no more stalls, and retransmissions within 1 point | Met | |
+| `match`: 20% less CPU time, and no more than e4783e0 | Missed. The profiles show about 4%, and e4783e0 takes about 10% less. | The kernel and the cipher take [71 of 100 µs](request-path.md). The totals of one build vary by 20% on these hosts. |
+| `match`: 1.3 times the capacity | Missed, at 1.08 | It needs 2,380 viewers at 120 µs, which is 86% of a core on a host whose speed varies by more than the other 14%. The roofline of `steady` alone takes 103 µs. |
+| Lag and join at p99 | Met | |
+| Half of the acknowledgement's time | Missed, at 17 to 40% less | [Three round trips and three fsyncs](acknowledgement-latency.md) take half of the old time. |
 
 ## The scheduler's own CPU time
 

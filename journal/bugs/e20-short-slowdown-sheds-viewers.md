@@ -2,12 +2,15 @@
 
 **Found by** the benchmark: 15 to 41% of the viewers of `steady` stalled at 61 to 79% of the cores.
 
-**Wrong guesses.** The link's probes were the first suspect, and the order by reserves the second. The simulation never showed it, because its slowdowns had no spare server.
+The link's probes were the first suspect, and are not ruled out. The simulation had never shown it, because its slowdowns had no spare server.
 
-**Cause.** The cluster of `steady` has a second edge, which serves the peers. A trace showed that the measured edge took it for a spare. With a spare, 0.4 s below
+**A cause.** The cluster of `steady` has a second edge, which serves the peers. A trace showed that the measured edge took it for a spare. With a spare, 0.4 s below
 the admitted load was enough to shed every viewer beyond the momentary capacity, although the buffers would have absorbed it. Viewers without another pathway then stalled on their 503.
 
-**Fix.** That shedding now needs a backlog of 300 ms. In 54 simulated slowdowns to 65% for 0.8 s, a mean of 67 of 780 viewers had stalled. None did in 18 afterwards.
+**A partial fix.** That shedding now needs a backlog of 300 ms. In 54 simulated slowdowns to 65% for 0.8 s, a mean of 67 of 780 viewers had stalled. None did in 18 afterwards.
+
+**It is still open.** With that fix, three runs of `steady` on a noisy host stalled 12 to 23%. They had no trace. In the simulation, three deeper slowdowns of a full edge stall 260 viewers with a spare and
+60 without, and 80 with a spare but without this shedding. The remedy would be to shed early only those viewers that have another pathway, which the edge does not know yet.
 
 Two smaller faults made single viewers lose a whole interval after any delay:
 
