@@ -89,6 +89,8 @@ pub struct Admission {
     recent_limit: usize,
     closed_until: Instant,
     strict_until: Instant,
+    /// Like `strict_until`, but the refusal of a new client does not extend it.
+    overload_until: Instant,
     /// Until then, the strict limit leaves no room, because an established connection was late.
     late_until: Instant,
     surge_until: Instant,
@@ -113,6 +115,7 @@ impl Admission {
             recent_limit: 0,
             closed_until: now,
             strict_until: now,
+            overload_until: now,
             late_until: now,
             surge_until: now,
             crowd_time: None,
@@ -264,6 +267,9 @@ impl Scheduler {
                 _ => Status::Interrupted,
             };
             self.admission.strict_until = now + STRICT_DURATION;
+            if applicant != Applicant::New {
+                self.admission.overload_until = now + STRICT_DURATION;
+            }
         }
         seniority
     }
@@ -338,7 +344,8 @@ impl Scheduler {
             .min((RECENT_AUDIENCE_FACTOR * admitted_count as f64) as usize);
         self.protection.record_delay(self.measure_delay(now));
         let had_shortage = self.protection.has_shortage();
-        self.protection.finish_sample(times, &mut members);
+        let is_overloaded = now < self.admission.overload_until;
+        (self.protection).finish_sample(times, &mut members, is_overloaded);
         self.exclude_crowd(now);
         if had_shortage || self.protection.has_shortage() {
             self.reclassify_clients(now);
@@ -377,6 +384,7 @@ impl Scheduler {
         admission.recent_limit = 0;
         admission.closed_until = now + CLOSED_DURATION;
         admission.strict_until = now + STRICT_DURATION;
+        admission.overload_until = now + STRICT_DURATION;
         self.meter.record_shedding();
     }
 

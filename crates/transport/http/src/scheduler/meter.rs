@@ -191,10 +191,12 @@ impl LoadMeter {
     pub fn compute_limit(&self, utilization: f64) -> Option<usize> {
         let estimate = self.estimate?;
         let limit = estimate.compute_limit(utilization) as usize;
-        Some(match self.get_committed_share() < utilization {
-            true => limit.max(MIN_LIMIT),
-            false => limit,
-        })
+        Some(
+            match self.get_committed_share() < utilization.max(SATURATED_SHARE) {
+                true => limit.max(MIN_LIMIT),
+                false => limit,
+            },
+        )
     }
 
     /// Returns the share of the thread that established connections and refusals take.

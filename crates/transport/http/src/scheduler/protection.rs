@@ -25,10 +25,12 @@ const MAX_TOLERATED_DELAY_S: f64 = 0.04;
 /// first applies if it grows so fast that the shortest window shows a shortage.
 const MAX_FAST_BACKLOG_S: f64 = 0.15;
 const MAX_SLOW_BACKLOG_S: f64 = 0.3;
+/// Either, while clients that were being served find no room. The refusals of new ones leave a margin.
+const MAX_OVERLOAD_BACKLOG_S: f64 = 0.015;
 /// The estimate can be some percent too high. So the protected connections are reduced by this share at each
-/// sample in which one was served this many intervals after its key.
+/// sample in which one was served this many intervals after its key, without and with an overload.
 const CORRECTION_STEP: f64 = 0.02;
-const MAX_DELAY_COUNT: f64 = 1.7;
+const MAX_DELAY_COUNTS: [f64; 2] = [1.7, 1.1];
 const MAX_CORRECTION: f64 = 0.15;
 /// The correction falls by this much at any other sample.
 const CORRECTION_DECAY: f64 = 0.001;
@@ -157,7 +159,13 @@ impl Protection {
         }
     }
 
-    pub fn finish_sample(&mut self, times: SampleTimes, members: &mut [Member]) {
+    /// `is_overloaded` is true while clients are being shed, or are refused when they resume.
+    pub fn finish_sample(
+        &mut self,
+        times: SampleTimes,
+        members: &mut [Member],
+        is_overloaded: bool,
+    ) {
         let measured_count = sum_weights(members, |member| self.is_measured(member));
         let sample = std::mem::take(&mut self.current);
         self.samples.truncate(LONG_SAMPLE_COUNT - 1);
@@ -182,13 +190,13 @@ impl Protection {
             .min_by(f64::total_cmp);
         let measured_share = self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.late_s)
             / self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.elapsed_s);
-        let is_absorbed = self.update_backlog(member_count);
+        let is_absorbed = self.update_backlog(member_count, is_overloaded);
         let utilization = PROTECTED_UTILIZATION - self.backlog_s / BACKLOG_CLEARING_S;
         self.limit = capacity.map(|capacity| {
             let late_share = measured_share.max(LATE_COST_SHARE * (member_count / capacity - 1.0));
             capacity * (utilization - late_share.min(MAX_REFUSAL_SHARE))
         });
-        let change = match sample.max_delay_count > MAX_DELAY_COUNT {
+        let change = match sample.max_delay_count > MAX_DELAY_COUNTS[usize::from(is_overloaded)] {
             true => CORRECTION_STEP,
             false => -CORRECTION_DECAY,
         };
@@ -200,7 +208,7 @@ impl Protection {
     }
 
     /// Adds the newest sample to `backlog_s`, and returns whether the clients' reserves can absorb that.
-    fn update_backlog(&mut self, member_count: f64) -> bool {
+    fn update_backlog(&mut self, member_count: f64, is_overloaded: bool) -> bool {
         let Some(capacity) = self.compute_tolerant_capacity(MIN_SAMPLE_COUNT, 0.0) else {
             return true;
         };
@@ -210,6 +218,7 @@ impl Protection {
         let growth_s = (member_count / capacity - 1.0) * elapsed_s + late_s;
         self.backlog_s = (self.backlog_s + growth_s).clamp(0.0, MAX_BACKLOG_S);
         match self.shortage_count {
+            _ if is_overloaded => self.backlog_s < MAX_OVERLOAD_BACKLOG_S,
             0 => growth_s < 0.0 || self.backlog_s < MAX_SLOW_BACKLOG_S,
             _ => self.backlog_s < MAX_FAST_BACKLOG_S,
         }
