@@ -52,6 +52,8 @@ while the thread has room, and that rule starved the newest at every small slowd
 Deleting it exposed two faults at the end of an overload. Readmitted viewers still counted as waiting until the next sample. And whole-segment players that had waited load their segments
 in the same 2 s, which lowered the limit. It now also has a window of 4 s.
 
+Without the rule, the case SU2 then failed three times, with 59 to 92%. So the rule is back for the 3 s after a shedding or the refusal of a viewer that resumes. That variant did not run in the sweep.
+
 ## Proxies
 
 A connection now counts for a quarter of its open requests, if it has over 16. These were the further steps, in single runs of `proxy-failover-under-quota` on a busy host.

@@ -12,6 +12,9 @@
 
 [The journal of the admission](../admission-margin.md#proxies) has each step's gain.
 
+**SU2 is still open.** No run breaks a promise any more, but the last code kept 82, 93 and 100% of the oldest viewers, where 97% are needed. An earlier state passed in 4 of 5 runs.
+The suspects are the [fix of TS2](ts1-edge-with-room-refuses.md) and the host's noise. The runs that would have compared them were void.
+
 **Cost.** Behind a proxy, or with audio-only streams, a shed viewer now gets repeated 503s, at which stock hls.js and Shaka give up.
 
 **Tests.** `scheduler::tests::proxies`, and the cases SU1 and SU2.
