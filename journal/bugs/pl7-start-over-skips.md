@@ -12,6 +12,8 @@
 **Failed attempt (RV2).** The first fix of PL7 was `EXT-X-PLAYLIST-TYPE:EVENT`, which also works at a stream's first segment. A model reviewer then
 froze Shaka for good with a rendition switch at the live edge: an EVENT playlist gives it a finite duration, and a track that reaches that ends.
 
+[PL11](pl11-late-reload-skips-start.md) has since widened that margin.
+
 **Remaining.** A start-over from the oldest segment has no previous one, so Shaka still skips there on HLS.
 
 **Cost.** ffmpeg with `-live_start_index 0` begins one segment early. `-prefer_x_start 1` is exact.

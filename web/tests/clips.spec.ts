@@ -3,7 +3,7 @@
 import { expect } from "@playwright/test";
 import type { Cluster } from "./support/cluster";
 import { test } from "./support/fixtures";
-import type { Player } from "./support/player";
+import { Player } from "./support/player";
 import { type ProcessSet, runProgram } from "./support/processes";
 import { startPrefixProxy } from "./support/proxies";
 
@@ -13,6 +13,9 @@ const PLAYERS = [
   { kind: "Shaka", file: "manifest.mpd" },
   { kind: "dash.js", file: "manifest.mpd" },
 ] as const;
+
+/** The duration of the five segments before a live HLS clip, which a player may load but must not play. */
+const LEAD_IN_SECONDS = 10;
 
 /** Publishes 120 s of history and continues. Returns the Unix time in the middle of a segment. */
 async function publishHistory(cluster: Cluster, processes: ProcessSet, stream: string) {
@@ -45,11 +48,10 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
     const getTime = await publishHistory(cluster, processes, stream);
     const openRange = (query: string) =>
       openPlayer(kind, cluster.buildPlaybackUrl(stream, `${file}?${query}`));
-    // A live HLS clip also lists the 2 s before it, which a player may load but must not play.
     const isHls = file === "master.m3u8";
     const expectPlaybackFromStart = async (player: Player) => {
       const { playedFromSeconds, bufferedFromSeconds } = await player.getState();
-      const startSeconds = isHls ? 2 : bufferedFromSeconds;
+      const startSeconds = isHls ? LEAD_IN_SECONDS : bufferedFromSeconds;
       expect(Math.abs(playedFromSeconds - startSeconds)).toBeLessThan(0.5);
     };
     const expectStartOver = async (player: Player) => {
@@ -103,6 +105,34 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
     });
   });
 }
+
+test("Shaka begins an HLS start-over at its start although its playlists arrive late", async ({
+  cluster,
+  processes,
+  page,
+  siteUrl,
+}) => {
+  const getTime = await publishHistory(cluster, processes, "late-reload");
+  const query = `start=${getTime(20)}`;
+  const url = `${cluster.getNode("edge-1").http_url}/live/late-reload/master.m3u8?${query}`;
+  const master = await (await fetch(url)).text();
+  // Shaka's window starts as far into the playlist as one track's is behind the other's, and advances
+  // by one more segment until a reload brings a part. Here the audio is two segments behind for good.
+  for (const [uri] of master.matchAll(/[\w/-]+\/clip-\d+\.m3u8/g)) {
+    const playlistUrl = new URL(uri, url);
+    const text = await (await fetch(playlistUrl)).text();
+    const end = text.indexOf(uri.includes("/a0/") ? "\ns58.m4s\n" : "\ns60.m4s\n");
+    const body = text.slice(0, text.indexOf("\n", end + 1) + 1).replace(/^#EXT-X-PART:.*\n/gm, "");
+    await page.route(
+      ({ pathname }) => pathname === playlistUrl.pathname,
+      (route) => route.fulfill({ body, headers: { "access-control-allow-origin": "*" } }),
+    );
+  }
+  const player = new Player(page);
+  await player.start(siteUrl, "Shaka", url);
+  await player.playFor(3);
+  expect((await player.getState()).playedFromSeconds).toBeCloseTo(LEAD_IN_SECONDS, 0);
+});
 
 test("ffmpeg copies a protected clip in both formats", async ({ cluster, processes }) => {
   const getTime = await publishHistory(cluster, processes, "goal");

@@ -16,6 +16,8 @@ const DATE_TOLERANCE_US: i64 = 500;
 /// Audio and video segments begin a few frames apart. A scheduled end at their common boundary must
 /// exclude the next segment of both.
 const SCHEDULE_TOLERANCE_US: i64 = 100_000;
+/// The most segments that the live playlists of a clip list before it.
+const MAX_LEAD_IN_SEGMENTS: u64 = 5;
 
 /// The segments from `first_msn` to `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,6 +63,14 @@ impl Clip {
             Some(digits) => ClipEnd::Msn(parse_decimal(digits).filter(|&msn| msn > first_msn)?),
         };
         Some(Self { first_msn, end })
+    }
+
+    /// No playlist of this clip lists an earlier segment.
+    pub(crate) fn get_earliest_msn(self) -> u64 {
+        match self.end {
+            ClipEnd::Msn(_) => self.first_msn,
+            _ => self.first_msn.saturating_sub(MAX_LEAD_IN_SEGMENTS),
+        }
     }
 }
 
@@ -180,29 +190,39 @@ impl StreamListing {
             if self.find_scheduled_end(track, clip.first_msn, date_ms).is_some())
     }
 
-    /// Whether the live playlists of `clip` begin one segment before it. Shaka takes them for a sliding
-    /// window, and leaves a position at its start. See `journal/bugs/pl7-start-over-skips.md`.
-    pub(crate) fn lists_previous_segment(&self, clip: Clip) -> bool {
+    /// Returns the segment with which the live playlists of `clip` begin. Shaka takes them for a sliding
+    /// window, and leaves a position near its start. See `journal/bugs/pl11-late-reload-skips-start.md`.
+    ///
+    /// The segments before the clip belong to one run, because players differ in what a discontinuity
+    /// adds to the offset of `EXT-X-START`.
+    pub(crate) fn find_lead_in_msn(&self, track: TrackId, clip: Clip) -> u64 {
+        let needs_video = self.find_entry(clip.first_msn, true).is_some();
+        // The result must not fall when another track's history arrives.
         let has_media = |msn| {
-            let has_video = |msn| self.find_entry(msn, true).is_some();
-            self.find_reference_entry(msn).is_some() && has_video(msn) >= has_video(clip.first_msn)
+            self.find_entry(msn, needs_video).is_some()
+                || (self.definition.track_ids()).any(|other| self.is_segment_loading(other, msn))
         };
-        !matches!(clip.end, ClipEnd::Msn(_)) && clip.first_msn.checked_sub(1).is_some_and(has_media)
+        let listing = &self.tracks[usize::from(track)];
+        let find_run = |msn| Some(listing.get_entry(msn)?.header.discontinuity_sequence);
+        let msns = (clip.get_earliest_msn()..clip.first_msn).rev();
+        let run = msns.clone().next().and_then(find_run);
+        let lead_in = msns.take_while(|&msn| find_run(msn) == run && has_media(msn));
+        lead_in.last().unwrap_or(clip.first_msn)
     }
 
-    /// Returns the time from the start of segment `msn` until it has ended in all audio and video tracks,
-    /// as far as they differ by a few frames.
-    pub(crate) fn find_common_duration_us(&self, msn: u64) -> u64 {
-        let entries = || (self.iter_media_tracks()).filter_map(|(_, track)| track.get_entry(msn));
-        let start_us = entries()
-            .map(|entry| entry.get_program_dates_us().start)
-            .min();
-        let end_us = entries()
-            .map(|entry| entry.get_program_dates_us().end)
-            .max();
-        let reference_us = (self.find_reference_entry(msn)).map_or(0, |entry| entry.duration_us);
+    /// Returns the time from the start of the segments `msns` until they have ended in all audio and
+    /// video tracks, as far as those differ by a few frames.
+    pub(crate) fn find_common_duration_us(&self, msns: Range<u64>) -> u64 {
+        let iter_dates_us = |msn| {
+            (self.iter_media_tracks())
+                .filter_map(move |(_, track)| Some(track.get_entry(msn)?.get_program_dates_us()))
+        };
+        let start_us = iter_dates_us(msns.start).map(|dates| dates.start).min();
+        let end_us = iter_dates_us(msns.end - 1).map(|dates| dates.end).max();
+        let references = msns.filter_map(|msn| self.find_reference_entry(msn));
+        let reference_us: i64 = references.map(|entry| i64::from(entry.duration_us)).sum();
         let duration_us = end_us.unwrap_or(0) - start_us.unwrap_or(0);
-        duration_us.min(i64::from(reference_us) + SCHEDULE_TOLERANCE_US) as u64
+        duration_us.clamp(reference_us, reference_us + SCHEDULE_TOLERANCE_US) as u64
     }
 
     /// Whether `track` has a segment in `clip` that is no gap, or can still get one.

@@ -92,9 +92,11 @@ impl StreamListing {
         let boundaries = self.get_boundaries(track);
         let has_ended = self.has_playlist_ended(track, request.span);
         let start_msn = request.span.get_start_msn();
-        let needed_msn = start_msn.saturating_sub(matches!(request.span, Span::Clip(_)).into());
-        let is_loading = listing.is_missing_history && needed_msn < boundaries.window.start;
-        if is_loading || !(listing.has_begun() || has_ended) {
+        let needed_msn = match request.span {
+            Span::Clip(clip) => clip.get_earliest_msn(),
+            _ => start_msn,
+        };
+        if self.is_segment_loading(track, needed_msn) || !(listing.has_begun() || has_ended) {
             return None;
         }
         let mut first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
@@ -116,9 +118,9 @@ impl StreamListing {
             });
         if let Span::Clip(clip) = request.span
             && !has_end_tag
-            && self.lists_previous_segment(clip)
         {
-            first_msn = (clip.first_msn - 1).clamp(boundaries.window.start, first_msn);
+            first_msn =
+                (self.find_lead_in_msn(track, clip)).clamp(boundaries.window.start, first_msn);
         }
         let mut first_msn_with_parts = boundaries.first_msn_with_parts;
         let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
@@ -143,6 +145,12 @@ impl StreamListing {
             first_msn_with_parts,
             has_end_tag,
         })
+    }
+
+    #[inline]
+    pub(crate) fn is_segment_loading(&self, track: TrackId, msn: u64) -> bool {
+        self.tracks[usize::from(track)].is_missing_history
+            && msn < self.get_boundaries(track).window.start
     }
 
     /// Whether the playlist of `track` with `span` gets no further part.

@@ -53,7 +53,7 @@ impl StreamListing {
         write_header(&mut text, definition, first_msn, discontinuity_sequence);
         if let Span::Clip(clip) = span {
             let offset_us = match first_msn < clip.first_msn {
-                true => self.find_common_duration_us(first_msn),
+                true => self.find_common_duration_us(first_msn..clip.first_msn),
                 false => 0,
             };
             // Shaka ignores an offset of 0.

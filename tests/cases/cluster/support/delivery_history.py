@@ -452,7 +452,7 @@ class HistoryChecker:
         if exchange.clip and "SKIP" not in playlist.tags and stream.window_s > 600:
             offset_s = float(playlist.tags["START"].removeprefix("TIME-OFFSET="))
             skipped_count = int(offset_s // SEGMENT_DURATION_S)
-            self.require("clip", skipped_count <= (not playlist.ended), exchange, f"the offset is {offset_s} s")
+            self.require("clip", skipped_count <= 5 * (not playlist.ended), exchange, f"the offset is {offset_s} s")
             start_s = max(exchange.clip[0] - stream.first_date, 0) - (first.msn + skipped_count) * SEGMENT_DURATION_S
             self.require("clip", -0.002 <= start_s < 2.002, exchange, f"start is {start_s:.3f} s into the playlist")
         if playlist.ended:

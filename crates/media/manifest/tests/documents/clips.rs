@@ -125,7 +125,7 @@ fn scheduled_clip_is_live_until_its_last_segment_is_complete() {
         fixture.publish_parts("a0", 1);
         let listing = fixture.extend_listing(0);
         let playlist = render_playlist(&listing, Span::Clip(clip), false).unwrap();
-        let (first_msn, offset_s) = if has_ended { (128, 0) } else { (127, 2) };
+        let (first_msn, offset_s) = if has_ended { (128, 0) } else { (123, 10) };
         assert!(playlist.contains(&format!("#EXT-X-MEDIA-SEQUENCE:{first_msn}\n")));
         assert!(playlist.contains(&format!("#EXT-X-START:TIME-OFFSET={offset_s}.001\n")));
         assert_eq!(playlist.ends_with("s131.m4s\n#EXT-X-ENDLIST\n"), has_ended);
@@ -141,14 +141,33 @@ fn scheduled_clip_is_live_until_its_last_segment_is_complete() {
 }
 
 #[test]
-fn live_start_over_lists_the_previous_segment_and_starts_after_it() {
+fn live_start_over_lists_five_earlier_segments_and_starts_after_them() {
     let mut fixture = Fixture::new(&["v0"], 40);
     fixture.publish_segments(&["v0"], 10);
-    let clip = resolve_clip(&fixture.extend_listing(0), 4.0, None).unwrap();
-    for (segment_count, first_name, offset) in [(0, "s101.m4s", "2.001"), (12, "s102.m4s", "0.001")]
-    {
+    let clip = resolve_clip(&fixture.extend_listing(0), 14.0, None).unwrap();
+    for (segment_count, first_name, offset) in [
+        (0, "s102.m4s", "10.001"),
+        (15, "s105.m4s", "4.001"),
+        (2, "s107.m4s", "0.001"),
+    ] {
         fixture.publish_segments(&["v0"], segment_count);
         let text = render_playlist(&fixture.extend_listing(0), Span::Clip(clip), false).unwrap();
+        assert_eq!(list_segment_names(&text)[0], first_name);
+        assert!(text.contains(&format!("#EXT-X-START:TIME-OFFSET={offset}\n")));
+    }
+}
+
+#[test]
+fn segments_before_a_start_over_belong_to_one_run() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_segments(&["v0"], 10);
+    fixture.insert_discontinuity();
+    fixture.publish_segments(&["v0"], 10);
+    let listing = fixture.extend_listing(0);
+    for (start_s, first_name, offset) in [(20.5, "s105.m4s", "10.001"), (24.5, "s110.m4s", "4.001")]
+    {
+        let clip = resolve_clip(&listing, start_s, None).unwrap();
+        let text = render_playlist(&listing, Span::Clip(clip), false).unwrap();
         assert_eq!(list_segment_names(&text)[0], first_name);
         assert!(text.contains(&format!("#EXT-X-START:TIME-OFFSET={offset}\n")));
     }
