@@ -18,6 +18,10 @@ const SHARE_TOTAL = 10_000;
 
 /** @type {ClusterReport} */
 let report = {
+  origin: location.host,
+  has_quorum: false,
+  effective_shares: {},
+  warnings: [],
   viewers: {},
   streams: [],
   stream_figures: {},
@@ -29,19 +33,21 @@ let report = {
 let selectedName = "";
 /** Whether the weight inputs have edits that a new report must not overwrite. */
 let hasEditedWeights = false;
+/** Whether the operator has chosen the player's stream. */
+let hasSelectedStream = false;
 
 async function pollReport() {
   try {
     const response = await fetch("dashboard/report", {
       signal: AbortSignal.timeout(POLL_TIMEOUT_MS),
     });
-    if (!response.ok) throw new Error(`status ${response.status}`);
+    if (!response.ok) throw new Error(`it answers with status ${response.status}`);
     const nextReport = await response.json();
     document.body.classList.remove("stale");
     applyReport(nextReport);
   } catch (error) {
     document.body.classList.add("stale");
-    panels.renderMissingReport(report.nodes, error);
+    panels.renderMissingReport(report, error);
     selectNode(selectedName);
   }
   setTimeout(pollReport, POLL_INTERVAL_MS);
@@ -59,14 +65,7 @@ function applyReport(nextReport) {
     panels.buildTopology(report.nodes, selectNode);
     buildProviderTable();
   }
-  if (String(report.streams) !== String(previous.streams)) {
-    const { value } = getInput("stream");
-    getElement("stream").replaceChildren(
-      ...report.streams.map((name) =>
-        createElement("option", [name], { selected: name === value }),
-      ),
-    );
-  }
+  if (String(listStreams(report)) !== String(listStreams(previous))) buildStreamOptions();
   panels.renderSummary(report);
   panels.renderIndicators(report);
   panels.renderReplication(report);
@@ -74,6 +73,26 @@ function applyReport(nextReport) {
   panels.renderEncoders(report);
   renderProviders();
   selectNode(selectedName);
+}
+
+/**
+ * Returns the names of the streams, those with media first and the ended ones last.
+ * @param {ClusterReport} report
+ */
+function listStreams({ streams, live_streams }) {
+  const playableStreams = live_streams.filter((stream) => stream.has_parts);
+  return [
+    ...new Set([...playableStreams, ...live_streams].map(({ name }) => name).concat(streams)),
+  ];
+}
+
+function buildStreamOptions() {
+  const selectedStream = hasSelectedStream ? getInput("stream").value : "";
+  getElement("stream").replaceChildren(
+    ...listStreams(report).map((name) =>
+      createElement("option", [name], { selected: name === selectedStream }),
+    ),
+  );
 }
 
 /** @param {ClusterReport} report */
@@ -131,7 +150,15 @@ function updatePlayer() {
   const edges = report.nodes.filter((node) => node.role === "edge" && node.health === "ready");
   const edge = edges.find(({ name }) => name === selectedName) ?? edges[0];
   const stream = getInput("stream").value;
-  if (!edge?.url || !stream) return;
+  if (!edge?.url || !stream) {
+    getElement("player-source").textContent = stream ? "No edge is ready." : "";
+    return;
+  }
+  const selection = report.nodes.find(({ name, role }) => name === selectedName && role === "edge");
+  const cause =
+    selection && selection !== edge ? `, because ${selection.name} is ${selection.health}` : "";
+  getElement("player-source").textContent =
+    `Playing from ${edge.name}${cause}. This player counts as one of its viewers.`;
   // Browsers do not trust a generated certificate, so use cleartext where it has the same host.
   const hasCleartext =
     edge.http_url && new URL(edge.http_url).hostname === new URL(edge.url).hostname;
@@ -165,9 +192,14 @@ function renderProviders() {
   const isEqual = Object.keys(shares).length === 0;
   for (const provider of providers) {
     const edges = report.nodes.filter((node) => node.provider === provider);
-    const share = isEqual ? 1 / providers.length : (shares[provider] ?? 0) / SHARE_TOTAL;
+    const steeredShare = isEqual ? 1 / providers.length : (shares[provider] ?? 0) / SHARE_TOTAL;
+    const shareText = formatPercent(report.effective_shares[provider] ?? NaN);
+    const steeredText = formatPercent(report.steering ? steeredShare : NaN);
     getElement(`viewers-${provider}`).textContent = formatQuantity(panels.countViewers(edges));
-    getElement(`share-${provider}`).textContent = formatPercent(report.steering ? share : NaN);
+    getElement(`share-${provider}`).textContent =
+      report.warnings.length > 0 && shareText !== steeredText
+        ? `${shareText} (set to ${steeredText})`
+        : shareText;
     if (!hasEditedWeights)
       getInput(`weight-${provider}`).valueAsNumber = isEqual ? 50 : (weights[provider] ?? 0);
   }
@@ -210,7 +242,10 @@ function showControlResult(textContent, isFailure) {
   });
 }
 
-getElement("stream").addEventListener("change", updatePlayer);
+getElement("stream").addEventListener("change", () => {
+  hasSelectedStream = true;
+  updatePlayer();
+});
 getElement("providers").addEventListener("input", () => {
   hasEditedWeights = true;
 });

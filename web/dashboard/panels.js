@@ -29,6 +29,7 @@ export function renderSummary(report) {
     );
   });
   const outages = report.outages.map((outage) => createElement("li", [createFailure(outage)]));
+  problems.unshift(...report.warnings.map((warning) => createElement("li", [warning])));
   getElement("problems").replaceChildren(...outages, ...problems);
   const readiness = `${readyCount} of ${report.nodes.length} nodes ready`;
   const summary = getElement("summary");
@@ -40,17 +41,20 @@ export function renderSummary(report) {
 
 /**
  * Says that this origin sends no report, and links the dashboards of the others.
- * @param {NodeReport[]} nodes Those of the last report.
+ * @param {ClusterReport} report The last one.
  * @param {unknown} error
  */
-export function renderMissingReport(nodes, error) {
+export function renderMissingReport({ origin, nodes }, error) {
   const summary = getElement("summary");
-  summary.textContent = `No report from this origin (${error})`;
+  // `fetch` rejects with a TypeError if the connection fails, and with a DOMException at the timeout.
+  const hasAnswer = !(error instanceof TypeError || error instanceof DOMException);
+  const cause = hasAnswer && error instanceof Error ? error.message : "it does not answer";
+  summary.textContent = `No report from ${origin}: ${cause}`;
   // The links must survive each failed poll, so that a click is not lost.
   if (summary.dataset.health === "unreachable") return;
   summary.dataset.health = "unreachable";
   const links = nodes
-    .filter((node) => node.role === "origin" && new URL(node.admin_url).origin !== location.origin)
+    .filter((node) => node.role === "origin" && node.name !== origin)
     .flatMap(({ name, admin_url }) => [" ", createElement("a", [name], { href: `${admin_url}/` })]);
   getElement("problems").replaceChildren(
     createElement("li", ["Every origin serves this dashboard.", ...links]),
@@ -219,26 +223,34 @@ export function renderEncoders(report) {
     .sort((left, right) => Number(!left.last_error) - Number(!right.last_error))
     .map((encoder) => {
       const isLive = (encoder.idle_ms ?? Infinity) < ENCODER_IDLE_WARNING_MS;
+      const liveText = encoder.is_standby ? "standby" : "live";
       const idleText = `idle ${formatDuration(encoder.idle_ms)}`;
       const activity = stoppedStreams.has(encoder.stream) ? createFailure(idleText) : idleText;
       return [
         encoder.stream,
         encoder.name,
-        encoder.last_error ? createFailure("rejected") : isLive ? "live" : activity,
+        encoder.last_error ? createFailure("rejected") : isLive ? liveText : activity,
         formatQuantity(encoder.pending_parts),
         formatQuantity(encoder.rejected_requests),
       ];
     });
+  // Only the leader reports the encoders that upload to the origins.
+  const emptyText = report.has_quorum ? "No encoder is publishing." : "Unknown without a quorum.";
   getElement("encoders").replaceChildren(
     rows.length > 0
       ? createTable(["Stream", "Node", "State", "Pending", "Rejected"], rows)
-      : createElement("p", ["No encoder is publishing."], { className: "muted" }),
+      : createElement("p", [emptyText], { className: "muted" }),
   );
 }
 
 /** @param {ClusterReport} report */
 export function renderStreams(report) {
   const idleTimesMs = new Map(report.live_streams.map(({ name, idle_ms }) => [name, idle_ms]));
+  /** @param {string} name */
+  const describeActivity = (name) => {
+    if (!idleTimesMs.has(name)) return "ended";
+    return report.has_quorum ? formatDuration(idleTimesMs.get(name)) : createFailure("no quorum");
+  };
   const rows = Object.entries(report.stream_figures)
     .sort(([, left], [, right]) => right.viewers - left.viewers)
     .map(([name, figures]) => [
@@ -246,7 +258,7 @@ export function renderStreams(report) {
       formatQuantity(figures.viewers),
       formatQuantity(figures.sent_bytes, "B"),
       formatQuantity(figures.stalls),
-      idleTimesMs.has(name) ? formatDuration(idleTimesMs.get(name)) : "ended",
+      describeActivity(name),
     ]);
   getElement("streams").replaceChildren(
     rows.length > 0
@@ -289,7 +301,8 @@ function describeTile({ role, health, status }) {
   if (!status) return "down";
   if (health === "unready") return health;
   if (role === "origin") return status.replication?.state ?? health;
-  if (role === "gateway") return `encoders: ${status.encoders.length}`;
+  if (role === "gateway")
+    return `encoders: ${status.encoders.filter((encoder) => !encoder.has_stopped).length}`;
   if (role === "shield") return `lag ${formatDuration(status.lag_ms)}`;
   return `${formatQuantity(status.viewers)} · ${health === "drained" ? health : formatDuration(status.lag_ms)}`;
 }

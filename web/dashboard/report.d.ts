@@ -1,6 +1,11 @@
 // The reply to `GET /dashboard/report`. See report/mod.rs in the control crate, and status.rs in the node crate.
 
 export interface ClusterReport {
+  /** The name of the origin that serves the dashboard. */
+  origin: string;
+  has_quorum: boolean;
+  effective_shares: Record<string, number>;
+  warnings: string[];
   viewers: Record<string, Record<string, number>>;
   streams: string[];
   stream_figures: Record<string, { viewers: number; sent_bytes: number; stalls: number }>;
@@ -53,6 +58,8 @@ export interface NodeStatus {
   encoders: {
     stream: string;
     idle_ms: number | null;
+    has_stopped?: boolean;
+    is_standby?: boolean;
     pending_parts: number;
     rejected_requests: number;
     last_error: string | null;

@@ -71,7 +71,9 @@ test("text from a node is not markup, and a lost origin is reported", async ({ c
   await page.route("**/dashboard/report", (route) => route.fulfill({ json: report }));
   await expect(page.getByLabel("Problems")).toContainText(text);
   await page.route("**/dashboard/report", (route) => route.abort());
-  await expect(page.locator("#summary")).toContainText("No report from this origin");
+  await expect(page.locator("#summary")).toContainText(
+    "No report from origin-2: it does not answer",
+  );
   await expect(page.locator("#tile-origin-2")).toHaveAttribute("data-health", "unknown");
   await page.locator("#tile-edge-2").click();
   // No retry, because the next failed poll would hide a wrong state.
@@ -99,4 +101,47 @@ test("the summary shows an outage when every edge is drained", async ({ cluster,
   await expect(page.locator("#summary")).toHaveAttribute("data-health", "outage");
   for (const name of ["edge-1", "edge-2"]) await cluster.runCommand(`drain ${name} --undo`);
   await expect(page.getByLabel("Problems")).not.toContainText("Every edge is drained.");
+});
+
+test("the share of a drained provider and the player move to the other provider", async ({
+  cluster,
+  processes,
+  page,
+}) => {
+  cluster.startCommand(processes, "publish --stream drained --demo");
+  await cluster.runCommand("steer --weights a=0,b=100");
+  await cluster.runCommand("drain edge-2");
+  await page.locator("#tile-edge-2").click();
+  await expect(page.locator("#share-b")).toHaveText("0% (set to 100%)");
+  await expect(page.locator("#share-a")).toHaveText("100% (set to 0%)");
+  await expect(page.getByLabel("Problems")).toContainText("Provider b has no edge in service");
+  // It is an outage if an earlier test has left a stopped stream in the cluster.
+  await expect(page.locator("#summary")).toHaveAttribute("data-health", /warning|outage/);
+  await expect(page.locator("#player-source")).toContainText("edge-1, because edge-2 is drained");
+  await cluster.runCommand("drain edge-2 --undo");
+  await cluster.runCommand("steer --weights a=50,b=50");
+});
+
+test("ended streams come last, and none looks active without a quorum", async ({ page }) => {
+  const report = await (await page.request.get(`${page.url()}dashboard/report`)).json();
+  const figures = { viewers: 0, sent_bytes: 0, stalls: 0 };
+  Object.assign(report, {
+    has_quorum: false,
+    streams: ["earlier", "final"],
+    stream_figures: { earlier: figures, final: figures },
+    live_streams: [{ name: "final", idle_ms: 500, max_idle_ms: 10_000, has_parts: true }],
+  });
+  for (const node of report.nodes) Object.assign(node.status ?? {}, { encoders: [] });
+  await page.route("**/dashboard/report", (route) => route.fulfill({ json: report }));
+  await expect(page.locator("#streams tr", { hasText: "final" })).toContainText("no quorum");
+  await expect(page.locator("#encoders")).toHaveText("Unknown without a quorum.");
+  await expect(page.getByLabel("Stream")).toHaveValue("final");
+
+  await page.setViewportSize({ width: 1280, height: 720 });
+  const excessWidth = await page.evaluate(() => {
+    const value = document.querySelectorAll("#indicators strong")[1] as HTMLElement;
+    value.textContent = "88.8 Mbit/s";
+    return value.scrollWidth - value.clientWidth;
+  });
+  expect(excessWidth).toBe(0);
 });

@@ -21,7 +21,9 @@ test("the report shows every verdict, and plots with the faults marked", async (
   const run = runProgram(BINARY, ["scenario", path, "--output-dir", info.outputPath("run")]);
   // The missed gate fails the run, unless a busy machine voids it.
   const exitStatus = await run.catch((error: { code: number }) => error.code);
-  const { verdict } = JSON.parse(await readFile(info.outputPath("run/report.json"), "utf8"));
+  const { verdict, is_machine_behind: isMachineBehind } = JSON.parse(
+    await readFile(info.outputPath("run/report.json"), "utf8"),
+  );
   expect(exitStatus).toBe(verdict === "void" ? 3 : 1);
 
   const url = pathToFileURL(info.outputPath("run/report.html")).href;
@@ -30,7 +32,9 @@ test("the report shows every verdict, and plots with the faults marked", async (
   await page.goto(url);
   expect(requestedUrls).toEqual([url]);
   await expect(page.locator("section", { hasText: "Promises" }).locator(".status")).toHaveCount(18);
-  await expect(page.locator("section tr", { hasText: "joined_viewers" })).toContainText("failed");
+  await expect(page.locator("section tr", { hasText: "joined_viewers" })).toContainText(
+    isMachineBehind ? "void" : "failed",
+  );
   for (const title of CHARTS) {
     const chart = page.getByRole("img", { name: title });
     for (const shape of [chart.locator("polyline"), chart.locator("rect", { hasText: "pause" })]) {
@@ -41,7 +45,7 @@ test("the report shows every verdict, and plots with the faults marked", async (
 
   await page.setViewportSize({ width: 360, height: 740 });
   const rightEdges = await page
-    .locator("td .status")
+    .locator("td .status, svg")
     .evaluateAll((verdicts) => verdicts.map((item) => item.getBoundingClientRect().right));
   expect.soft(Math.max(...rightEdges)).toBeLessThanOrEqual(360);
   const labelSizes = await page

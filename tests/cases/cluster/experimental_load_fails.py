@@ -21,7 +21,7 @@ def find_bug(directory):
     if not result.report:
         raise SetupError(result.describe())
     if result.report["verdict"] == "void":
-        raise VoidRun(result.report["reasons"] + result.report["notes"])
+        raise VoidRun(result.report["void_findings"] + result.report["notes"])
     return " ".join(result.report["reasons"])
 
 

@@ -3,7 +3,6 @@
 use anyhow::{Result, ensure};
 use livetier_control::{ClusterReport, ControlClient, Health, NodeReport};
 use livetier_node::status::{CacheStatus, NodeStatus};
-use livetier_timeline::SHARE_TOTAL;
 
 use super::Outcome;
 use crate::{
@@ -126,9 +125,11 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
     ];
     for (name, figures) in &report.stream_figures {
         let live = report.live_streams.iter().find(|live| live.name == *name);
-        let activity = live.map_or("ended".into(), |live| {
-            format!("idle {:.1} s", live.idle_ms as f64 / 1e3)
-        });
+        let activity = match live {
+            None => "ended".into(),
+            Some(_) if !report.has_quorum => "stopped without a quorum".into(),
+            Some(live) => format!("idle {:.1} s", live.idle_ms as f64 / 1e3),
+        };
         lines.push(format!(
             "Stream {name}: {activity}, viewers {}, sent {:.1} MB, stalls {}",
             figures.viewers,
@@ -137,17 +138,9 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
         ));
     }
     for (provider, regions) in &report.viewers {
-        let share = report
-            .steering
-            .as_ref()
-            .map_or("unknown".to_owned(), |policy| {
-                let share = match policy.shares.get(provider) {
-                    Some(&share) => f64::from(share) / f64::from(SHARE_TOTAL),
-                    None if policy.shares.is_empty() => 1.0 / report.viewers.len() as f64,
-                    None => 0.0,
-                };
-                format!("{:.0}%", 100.0 * share)
-            });
+        let share = (report.effective_shares.get(provider)).map_or("unknown".to_owned(), |share| {
+            format!("{:.0}%", 100.0 * share)
+        });
         let viewers: Vec<_> = regions
             .iter()
             .map(|(region, count)| format!("{count} in {region}"))
@@ -158,6 +151,7 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
         ));
     }
     lines.extend((report.outages.iter()).map(|outage| format!("Outage: {outage}")));
+    lines.extend((report.warnings.iter()).map(|warning| format!("Warning: {warning}")));
     for node in &report.nodes {
         lines.extend(
             node.problems

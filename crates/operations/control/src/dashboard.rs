@@ -94,7 +94,9 @@ impl Dashboard {
             if !Arc::ptr_eq(&config, &poller.client.config) {
                 poller.client = ControlClient::new(config)?;
             }
-            poller.report = serde_json::to_vec(&poller.client.collect_report().await)?.into();
+            let mut report = serde_json::to_value(poller.client.collect_report().await)?;
+            report["origin"] = self.context.node().name.as_str().into();
+            poller.report = serde_json::to_vec(&report)?.into();
             poller.expiry = Instant::now() + REPORT_LIFETIME;
         }
         Ok(poller.report.clone())

@@ -37,10 +37,20 @@ pub struct ClusterReport {
     pub stream_figures: BTreeMap<String, StreamFigures>,
     /// `None` if no origin reported a policy.
     pub steering: Option<SteeringPolicy>,
+    /// Each provider's fraction of the steered viewers. It differs from that of `steering` while a
+    /// provider has no ready edge. It is empty if `steering` is `None`.
+    #[serde(default)]
+    pub effective_shares: BTreeMap<String, f64>,
+    /// Whether the origin that reported `live_streams` has a quorum. Otherwise their `idle_ms` stands still.
+    #[serde(default)]
+    pub has_quorum: bool,
     /// The streams that have not ended, as the most current origin reports them.
     pub live_streams: Vec<LiveStreamStatus>,
     /// What keeps viewers from playing now. One sentence each.
     pub outages: Vec<String>,
+    /// What is out of service without an outage. One sentence each.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -82,7 +92,25 @@ impl ClusterReport {
                 node.health = Health::Drained;
             }
         }
+        let is_in_service = |provider: &&String| {
+            (nodes.iter()).any(|node| {
+                node.provider.as_ref() == Some(provider) && node.health == Health::Ready
+            })
+        };
+        let (available, unavailable): (Vec<_>, Vec<_>) = viewers.keys().partition(is_in_service);
+        let warnings = (unavailable.iter().filter(|_| !available.is_empty())).map(|provider| {
+            format!("Provider {provider} has no edge in service, so its share goes to the others.")
+        });
         Self {
+            warnings: warnings.collect(),
+            effective_shares: (steering.iter())
+                .flat_map(|policy| compute_shares(policy, &available))
+                .chain(
+                    (unavailable.iter().filter(|_| steering.is_some()))
+                        .map(|&name| (name.clone(), 0.0)),
+                )
+                .collect(),
+            has_quorum: (newest.replication).is_some_and(|replication| replication.has_quorum),
             viewers,
             stream_figures: (newest.streams.iter())
                 .map(|name| (name.clone(), sum_stream_figures(&nodes, name)))
@@ -112,6 +140,17 @@ impl ClusterReport {
                 && node.status.iter().all(|status| !status.has_reload_failed)
         })
     }
+}
+
+/// Divides the viewers between `providers`. They are equal if `policy` gives none of them a share.
+fn compute_shares(policy: &SteeringPolicy, providers: &[&String]) -> Vec<(String, f64)> {
+    let get_share = |name: &String| f64::from(policy.shares.get(name).copied().unwrap_or(0));
+    let total: f64 = providers.iter().copied().map(get_share).sum();
+    let compute_share = |name| match total > 0.0 {
+        true => get_share(name) / total,
+        false => 1.0 / providers.len() as f64,
+    };
+    Vec::from_iter((providers.iter()).map(|&name| (name.clone(), compute_share(name))))
 }
 
 fn sum_stream_figures(nodes: &[NodeReport], stream_name: &str) -> StreamFigures {

@@ -62,6 +62,20 @@ fn cluster_without_an_edge_in_service_has_an_outage() {
 }
 
 #[test]
+fn share_of_a_provider_without_a_ready_edge_goes_to_the_others() {
+    for (drained, expected_shares) in [(&[][..], [0.0, 1.0]), (&["edge-4"], [1.0, 0.0])] {
+        let report = create_report(|nodes| {
+            nodes[EDGE_INDICES[1]]["provider"] = "b".into();
+            let policy = json!({"weights": {"b": 1}, "shares": {"b": 10_000}, "drained": drained});
+            set_origin_field(nodes, "steering", policy);
+        });
+        assert!(report.effective_shares.values().eq(&expected_shares));
+        assert_eq!(report.warnings.len(), drained.len());
+        assert!(report.is_healthy());
+    }
+}
+
+#[test]
 fn only_the_loss_of_two_origins_is_an_outage() {
     for (lost_count, expected_count) in [(1, 0), (2, 1)] {
         let report = create_report(|nodes| {
@@ -71,6 +85,9 @@ fn only_the_loss_of_two_origins_is_an_outage() {
         });
         assert_eq!(report.outages.len(), expected_count);
     }
+    assert!(create_report(|_| {}).has_quorum);
+    let lose_quorum = |nodes: &mut _| set_origin_field(nodes, "replication", json!({}));
+    assert!(!create_report(lose_quorum).has_quorum);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::{
     Report, Status,
     plot::render_chart,
-    text::{HEADLINE_METRICS, format_number},
+    text::{HEADLINE_METRICS, VOID_EXPLANATION, format_number},
 };
 use crate::run::Fault;
 
@@ -56,6 +56,12 @@ fn render_summary(report: &Report) -> Markup {
                 " · clock error " (format_number(report.clock_error_ms)) " ms"
             }
             @for reason in &report.reasons { p.notice.failed { (reason) } }
+            @if !report.void_findings.is_empty() {
+                div.notice.void {
+                    (VOID_EXPLANATION)
+                    ul { @for finding in &report.void_findings { li { (finding) } } }
+                }
+            }
             @for note in report.exclusions.iter().chain(&report.notes) { p.notice { (note) } }
             ul.headlines {
                 @for (metric, label) in HEADLINE_METRICS {
@@ -103,7 +109,7 @@ fn render_gates(report: &Report) -> Markup {
                         td { code { (gate.format_name()) } br; small.muted { (gate.metric.description()) } }
                         (render_number(gate.value))
                         td.number { (gate.bound) " " (format_number(gate.limit)) }
-                        td { (render_status(gate.status, gate.required)) }
+                        td { (render_status(report.get_gate_status(gate), gate.required)) }
                     }
                 }
             }

@@ -68,8 +68,12 @@ pub struct Report {
     pub node_counts: BTreeMap<Role, usize>,
     /// Events that fail the run by themselves.
     pub failures: Vec<String>,
-    /// Why the run did not pass.
+    /// Why the run failed. Each of them would fail it alone.
     pub reasons: Vec<String>,
+    /// The limits that were missed while the test machine fell behind. They fail no run.
+    pub void_findings: Vec<String>,
+    /// The fleet or the harness fell behind, so no gate counts.
+    pub is_machine_behind: bool,
     /// The viewers whom the gates leave out.
     pub exclusions: Vec<String>,
     /// Limits of what the run proves.
@@ -174,6 +178,8 @@ impl Report {
             node_counts,
             failures: list_failures(&context, &measurements),
             reasons: Vec::new(),
+            void_findings: Vec::new(),
+            is_machine_behind: evidence.is_void(),
             exclusions: list_exclusions(&context),
             notes: list_notes(&context),
             promises: PREDICATE_TITLES.iter().map(judge).collect(),
@@ -186,8 +192,8 @@ impl Report {
             violations: findings.violations,
         };
         report.violations.merge_from(findings.timing_violations);
-        report.verdict = report.decide_verdict(evidence.is_void());
-        report.reasons = list_reasons(&report);
+        (report.reasons, report.void_findings) = list_reasons(&report);
+        report.verdict = report.decide_verdict();
         report
     }
 
@@ -206,17 +212,10 @@ impl Report {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn decide_verdict(&self, is_void: bool) -> Status {
-        let has_promise = |status| {
-            self.promises
-                .iter()
-                .any(|promise| promise.required && promise.status == status)
-        };
-        let is_missed = |gate: &GateResult| gate.required && gate.status != Status::Passed;
-        let has_missed_gate = !is_void && self.gates.iter().any(is_missed);
-        if !self.failures.is_empty() || has_promise(Status::Failed) || has_missed_gate {
+    fn decide_verdict(&self) -> Status {
+        if !self.reasons.is_empty() {
             Status::Failed
-        } else if is_void || has_promise(Status::Void) {
+        } else if self.is_machine_behind || !self.void_findings.is_empty() {
             Status::Void
         } else {
             Status::Passed

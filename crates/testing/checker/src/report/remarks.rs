@@ -13,8 +13,9 @@ use crate::{
 
 const MAX_UNREPORTED_STEAL_PERCENT: f64 = 10.0;
 
-/// Returns the causes of the verdict of `report`, the decisive ones first.
-pub fn list_reasons(report: &Report) -> Vec<String> {
+/// Returns the findings that fail the run of `report`, and those that prove nothing because the test
+/// machine fell behind.
+pub fn list_reasons(report: &Report) -> (Vec<String>, Vec<String>) {
     let describe_promises = |status, problem: &'static str| {
         let promises = report
             .promises
@@ -34,7 +35,12 @@ pub fn list_reasons(report: &Report) -> Vec<String> {
         .filter(|gate| gate.required && gate.status != Status::Passed);
     let mut reasons = report.failures.clone();
     reasons.extend(describe_promises(Status::Failed, "was broken"));
-    reasons.extend(missed_gates.map(|gate| {
+    let mut void_findings = Vec::new();
+    let gate_findings = match report.is_machine_behind {
+        true => &mut void_findings,
+        false => &mut reasons,
+    };
+    gate_findings.extend(missed_gates.map(|gate| {
         let value = gate.value.map_or("not measured".into(), format_number);
         format!(
             "{} was {value}, but must be {} {}.",
@@ -43,11 +49,8 @@ pub fn list_reasons(report: &Report) -> Vec<String> {
             gate.limit
         )
     }));
-    reasons.extend(describe_promises(
-        Status::Void,
-        "missed its time limit while the test machine fell behind",
-    ));
-    reasons
+    void_findings.extend(describe_promises(Status::Void, "missed its time limit"));
+    (reasons, void_findings)
 }
 
 /// Names the viewers whom a gate leaves out, with what happened to them.

@@ -7,6 +7,9 @@ use crate::gates::Metric;
 
 const MAX_PRINTED_PROOFS: usize = 3;
 
+/// Precedes the void findings.
+pub const VOID_EXPLANATION: &str = "These results are void, and do not fail the run. The test machine fell behind, so a missed limit proves nothing:";
+
 /// The measurements that head the report, with their labels.
 pub const HEADLINE_METRICS: [(Metric, &str); 8] = [
     (Metric::MeanViewers, "viewers"),
@@ -53,6 +56,16 @@ impl GateResult {
     }
 }
 
+impl Report {
+    /// Returns the status of `gate` as it counts towards the verdict.
+    pub(super) fn get_gate_status(&self, gate: &GateResult) -> Status {
+        match gate.status {
+            Status::Failed if gate.required && self.is_machine_behind => Status::Void,
+            status => status,
+        }
+    }
+}
+
 impl Status {
     /// Returns the word for this status, given whether it counts towards the verdict.
     pub(super) fn to_label(self, is_required: bool) -> &'static str {
@@ -74,6 +87,12 @@ impl Display for Report {
         for reason in &self.reasons {
             writeln!(formatter, "{reason}")?;
         }
+        if !self.void_findings.is_empty() {
+            writeln!(formatter, "{VOID_EXPLANATION}")?;
+        }
+        for finding in &self.void_findings {
+            writeln!(formatter, "    {finding}")?;
+        }
         for promise in &self.promises {
             let (id, label) = (
                 promise.id.to_string(),
@@ -94,7 +113,10 @@ impl Display for Report {
             }
         }
         for gate in &self.gates {
-            let (label, name) = (gate.status.to_label(gate.required), gate.format_name());
+            let (label, name) = (
+                self.get_gate_status(gate).to_label(gate.required),
+                gate.format_name(),
+            );
             let value = gate.value.map_or("-".into(), format_number);
             writeln!(
                 formatter,

@@ -93,6 +93,29 @@ fn slow_fleet_voids_the_run_with_or_without_a_missed_time_limit() {
 }
 
 #[test]
+fn void_results_are_no_reasons_of_a_failure() {
+    let mut fixture = create_slow_fleet(21_000, false);
+    fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+    add_cohort(&mut fixture, "live", None, 100).stalled_viewers = 2;
+    (fixture.evidence.run.failures).push("A tap file is truncated.".into());
+    let (report, directory) = (fixture.build_report(), tempfile::tempdir().unwrap());
+    assert_eq!(report.verdict, Status::Failed);
+    assert_eq!(report.reasons, ["A tap file is truncated."]);
+    report.write_files(directory.path()).unwrap();
+    let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
+    assert_eq!(page.matches("notice failed").count(), 1);
+    assert_eq!(page.matches("status failed").count(), 1);
+    for text in [page, report.to_string()] {
+        let (_, void_text) = text.split_once("These results are void").unwrap();
+        assert!(void_text.contains("stall_free_percent was 98"), "{text}");
+        assert!(
+            void_text.contains("fetchable) missed its time limit"),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn wrong_answer_fails_a_run_with_a_slow_fleet() {
     let wrong_answers: [fn(&mut Fixture); 7] = [
         |fixture| fixture.add_failure(RequestClass::Hint, FailureKind::Status(404), 16),
