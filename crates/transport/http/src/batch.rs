@@ -132,6 +132,10 @@ impl ChunkQueue {
             .sum()
     }
 
+    pub fn has_revoked_chunk(&self) -> bool {
+        self.first.iter().chain(&self.rest).any(Chunk::is_revoked)
+    }
+
     /// The number of queued bytes.
     pub fn len(&self) -> usize {
         self.length

@@ -142,6 +142,17 @@ impl Connection {
         self.writer.count_document_bytes() + self.session.count_document_bytes()
     }
 
+    /// Resets the responses that hold a revoked chunk, and returns their number. Fails if such a chunk
+    /// is framed already.
+    pub fn reset_revoked_responses(&mut self) -> Result<u64, CloseReason> {
+        if self.writer.has_revoked_chunk() {
+            return Err(CloseReason::SlowReader);
+        }
+        let mut count = 0;
+        (self.session).visit_exchanges(|exchange| count += u64::from(exchange.reset_if_revoked()));
+        Ok(count)
+    }
+
     pub fn is_half_closed(&self) -> bool {
         self.input_end.is_some()
     }

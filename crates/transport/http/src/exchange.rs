@@ -161,6 +161,15 @@ impl Exchange {
         }
     }
 
+    /// Resets the response, even a finished one, if it holds a revoked chunk. Returns whether it did.
+    pub fn reset_if_revoked(&mut self) -> bool {
+        let is_revoked = self.body.has_revoked_chunk();
+        if is_revoked {
+            (self.phase, self.body) = (Phase::Reset, ChunkQueue::default());
+        }
+        is_revoked
+    }
+
     /// Whether it is a complete document of which nothing has been sent.
     pub fn is_unsent_document(&self) -> bool {
         self.phase == Phase::Finished && self.unsent_head.is_some() && self.body.is_document()

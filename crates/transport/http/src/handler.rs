@@ -99,6 +99,10 @@ pub trait Responder {
     /// connection with an incomplete body on HTTP/1.1.
     fn reset_response(&mut self, id: RequestId);
 
+    /// Resets every response that holds a [revoked](Chunk::is_revoked) chunk, even a finished one, after
+    /// this call of [`Handler::handle_timer`]. It gets no [`Handler::handle_cancel`].
+    fn reset_revoked_responses(&mut self) {}
+
     /// Whether `id` still waits for the handler to start, continue or finish its response.
     fn is_open(&self, id: RequestId) -> bool;
 

@@ -1,8 +1,11 @@
 //! Response heads and bodies that many responses of one thread share.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::ops::{Deref, Range};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, StatusCode};
@@ -38,14 +41,19 @@ struct Buffer {
     bytes: Bytes,
     /// What it counts towards [`crate::Limits::max_document_bytes`].
     document_bytes: usize,
+    is_revoked: Option<Arc<AtomicBool>>,
 }
 
 /// The memory of a document's head, which may also be built for one request.
 const DOCUMENT_OVERHEAD_BYTES: usize = 1024;
+/// A shorter piece of a document counts for each response, which is cheaper than finding its copies.
+const MIN_SHARED_DOCUMENT_BYTES: usize = 2048;
 
 thread_local! {
     /// The size of the documents that this thread has created since it last checked their limit.
     pub(crate) static NEW_DOCUMENT_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// The buffers of documents by their addresses, so that bytes which many documents share count once.
+    static SHARED_DOCUMENTS: RefCell<HashMap<Range<*const u8>, Weak<Buffer>>> = RefCell::default();
 }
 
 #[derive(Debug)]
@@ -168,19 +176,50 @@ impl ResponseHead {
 
 impl Chunk {
     /// Wraps bytes whose memory no cache limits, so [`crate::Limits::max_document_bytes`] does.
+    /// Chunks of the same `bytes` count once.
     pub fn from_document(bytes: Bytes) -> Self {
-        let document_bytes = bytes.len() + DOCUMENT_OVERHEAD_BYTES;
-        NEW_DOCUMENT_BYTES.set(NEW_DOCUMENT_BYTES.get() + document_bytes);
-        Self::new(bytes, document_bytes)
-    }
-
-    fn new(bytes: Bytes, document_bytes: usize) -> Self {
-        Self {
-            range: 0..bytes.len(),
-            buffer: Rc::new(Buffer {
+        let create_buffer = |bytes: Bytes| {
+            let document_bytes = bytes.len() + DOCUMENT_OVERHEAD_BYTES;
+            NEW_DOCUMENT_BYTES.set(NEW_DOCUMENT_BYTES.get() + document_bytes);
+            Rc::new(Buffer {
                 bytes,
                 document_bytes,
-            }),
+                is_revoked: None,
+            })
+        };
+        if bytes.len() < MIN_SHARED_DOCUMENT_BYTES {
+            return Self::new(create_buffer(bytes));
+        }
+        Self::new(SHARED_DOCUMENTS.with_borrow_mut(|buffers| {
+            if buffers.len() == buffers.capacity() {
+                buffers.retain(|_, buffer| buffer.strong_count() > 0);
+                buffers.reserve(buffers.len());
+            }
+            let shared = buffers.entry(bytes.as_ptr_range()).or_default();
+            let buffer = shared.upgrade().unwrap_or_else(|| create_buffer(bytes));
+            *shared = Rc::downgrade(&buffer);
+            buffer
+        }))
+    }
+
+    /// Wraps bytes whose owner can take them back. See [`crate::Responder::reset_revoked_responses`].
+    pub fn from_revocable(bytes: Bytes, is_revoked: Arc<AtomicBool>) -> Self {
+        Self::new(Rc::new(Buffer {
+            bytes,
+            document_bytes: 0,
+            is_revoked: Some(is_revoked),
+        }))
+    }
+
+    /// Whether the flag of [`Chunk::from_revocable`] is set.
+    pub fn is_revoked(&self) -> bool {
+        (self.buffer.is_revoked.as_ref()).is_some_and(|flag| flag.load(Ordering::Relaxed))
+    }
+
+    fn new(buffer: Rc<Buffer>) -> Self {
+        Self {
+            range: 0..buffer.bytes.len(),
+            buffer,
         }
     }
 
@@ -216,7 +255,11 @@ impl Chunk {
 
 impl From<Bytes> for Chunk {
     fn from(bytes: Bytes) -> Self {
-        Self::new(bytes, 0)
+        Self::new(Rc::new(Buffer {
+            bytes,
+            document_bytes: 0,
+            is_revoked: None,
+        }))
     }
 }
 
@@ -231,5 +274,18 @@ impl Deref for Chunk {
 impl From<&Chunk> for Bytes {
     fn from(chunk: &Chunk) -> Self {
         chunk.buffer.bytes.slice(chunk.range.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_that_documents_share_count_once() {
+        let periods = Bytes::from(vec![0; 150_000]);
+        let responses = Vec::from_iter((0..600).map(|_| Chunk::from_document(periods.clone())));
+        let total_bytes: usize = responses.iter().map(Chunk::count_document_bytes).sum();
+        assert!((150_000..152_000).contains(&total_bytes), "{total_bytes}");
     }
 }

@@ -69,7 +69,7 @@ pub struct Statistics {
     pub resumed_handshakes: u64,
     /// Connections closed for a TLS or HTTP error, or for a flood.
     pub protocol_errors: u64,
-    /// Connections closed because the client read too slowly.
+    /// Connections closed and responses reset because the client read too slowly.
     pub slow_reader_disconnects: u64,
     pub requests: u64,
     /// The error responses that the handler did not produce, by [`Rejection`].

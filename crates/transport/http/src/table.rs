@@ -27,6 +27,8 @@ pub struct ConnectionTable {
     pub status: Arc<WorkerStatus>,
     /// The time at which the current step of the event loop began.
     pub step_time: Instant,
+    /// See [`Responder::reset_revoked_responses`].
+    pub has_revoked_chunks: bool,
     generation: u64,
     slot_prefetcher: SlabPrefetcher,
 }
@@ -50,6 +52,7 @@ impl ConnectionTable {
             timer_deadline: None,
             status,
             step_time: now,
+            has_revoked_chunks: false,
             generation: 0,
             slot_prefetcher: SlabPrefetcher::default(),
         }
@@ -159,6 +162,10 @@ impl Responder for ConnectionTable {
         if let Some(exchange) = self.modify_exchange(id) {
             exchange.reset();
         }
+    }
+
+    fn reset_revoked_responses(&mut self) {
+        self.has_revoked_chunks = true;
     }
 
     fn is_open(&self, id: RequestId) -> bool {

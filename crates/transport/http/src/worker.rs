@@ -1,5 +1,7 @@
 //! The event loop of one worker thread.
 
+mod memory;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering;
@@ -11,7 +13,6 @@ use mio::{Events, Interest, Poll, Token};
 
 use crate::connection::{Buffers, CloseReason, Connection};
 use crate::prefetch::prefetch_value;
-use crate::response::NEW_DOCUMENT_BYTES;
 use crate::scheduler::{LARGE_WRITE_BYTES, LinkClock, SAMPLE_INTERVAL, Turn, TurnKind, TurnReport};
 use crate::server::WorkerStatus;
 use crate::session::Session;
@@ -201,6 +202,7 @@ impl<H: Handler> Worker<H> {
             .is_some()
         {
             self.handler.handle_timer(&mut self.table);
+            self.release_revoked_chunks();
         }
         if now - self.sample_time >= SAMPLE_INTERVAL {
             self.publish_statistics(now);
@@ -305,27 +307,6 @@ impl<H: Handler> Worker<H> {
         }
         self.close_excess_half_closed_connection();
         self.limit_document_bytes();
-    }
-
-    /// Closes the connections that hold the most unsent documents, until the others are within the limit.
-    fn limit_document_bytes(&mut self) {
-        let max_bytes = self.setup.limits.max_document_bytes;
-        if NEW_DOCUMENT_BYTES.get() < max_bytes / 4 {
-            return;
-        }
-        NEW_DOCUMENT_BYTES.set(0);
-        let slots = self.table.slots.iter();
-        let mut sizes: Vec<_> = slots
-            .map(|(index, slot)| (slot.connection.count_document_bytes(), index))
-            .collect();
-        sizes.sort_unstable();
-        let mut total_bytes = 0;
-        for (bytes, index) in sizes {
-            total_bytes += bytes;
-            if total_bytes > max_bytes {
-                self.close_connection(index, CloseReason::SlowReader);
-            }
-        }
     }
 
     fn serve_handshake(&mut self, turn: Turn, report: &mut TurnReport) -> Result<(), CloseReason> {

@@ -57,6 +57,10 @@ impl Writer {
         self.backlog.count_document_bytes()
     }
 
+    pub fn has_revoked_chunk(&self) -> bool {
+        self.backlog.has_revoked_chunk()
+    }
+
     /// Writes [`Writer::encoded`]. Afterwards it is empty or the writer is blocked.
     pub fn write_encoded(
         &mut self,

@@ -4,24 +4,22 @@
 //! again, so a scan of the window displaces only other probationary parts. The live tail is pinned,
 //! and is evicted only if it exceeds the limit by itself.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use livetier_timeline::{Epoch, PartKey, TrackId};
 use livetier_wire::{PartHeader, Priority};
-use prometheus_client::metrics::gauge::Gauge;
 
-use crate::{Fill, FillError, Requester, metrics::Metrics};
+use crate::{Fill, FillError, Requester, memory::MemoryBudget, metrics::Metrics, read_clock};
 
 /// The bookkeeping memory that is charged to each part.
 const ENTRY_OVERHEAD_BYTES: u64 = 320;
 /// Protected parts are evicted while probation holds less than the limit divided by this.
 const PROBATION_DIVISOR: u64 = 4;
-/// Slow readers keep evicted parts in memory. Rewind misses fail while those exceed the cache's
-/// limit, and also this.
-const MIN_EVICTED_BYTES_LIMIT: u64 = 1 << 30;
-/// Rewind misses also fail beyond this, which is within an upstream's limit of open requests.
+/// What a miss reserves for a part whose record is not loaded, until its first bytes.
+const ASSUMED_PART_BYTES: u32 = 128 << 10;
+/// Rewind misses fail beyond this, which is within an upstream's limit of open requests.
 const MAX_PENDING_FILLS: usize = 1 << 17;
 
 pub(crate) type TrackKey = (Epoch, TrackId);
@@ -40,8 +38,7 @@ pub(crate) fn build_key_range(track: TrackKey, indices: Range<u64>) -> Range<Par
 
 pub(crate) struct Cache {
     pub(crate) capacity_bytes: u64,
-    /// The size of all parts and streamed chunks in memory, evicted ones included.
-    resident_bytes: Gauge,
+    budget: MemoryBudget,
     pending: HashMap<PartKey, PendingFill>,
     entries: BTreeMap<PartKey, Entry>,
     /// Indexed by [`Class`].
@@ -89,7 +86,7 @@ impl Cache {
     pub(crate) fn new(capacity_bytes: u64, metrics: Metrics) -> Self {
         Self {
             capacity_bytes,
-            resident_bytes: Gauge::default(),
+            budget: MemoryBudget::new(),
             pending: HashMap::default(),
             entries: BTreeMap::new(),
             queues: Default::default(),
@@ -99,37 +96,57 @@ impl Cache {
         }
     }
 
-    /// Looks `key` up for a request. The flag says that the engine must be told of the request.
-    pub(crate) fn open_fill(
+    /// Looks `part_count` parts from `key` on up for a request. Returns their fills, and those of which
+    /// the engine must be told. The misses reserve their memory together, or all fail.
+    pub(crate) fn open_fills(
         &mut self,
         key: PartKey,
+        part_count: usize,
         priority: Priority,
         requester: Requester,
-    ) -> (Arc<Fill>, bool) {
-        if let Some(fill) = self.record_hit(key) {
-            return (fill, false);
-        }
-        match self.pending.contains_key(&key) {
-            true => self.metrics.collapsed_lookups.inc(),
-            false if priority == Priority::Rewind && !self.can_fetch_rewind() => {
-                self.metrics.failed_fills.inc();
-                let fill = Fill::new(key, self.resident_bytes.clone());
-                fill.set_result(Err(FillError::Unavailable));
-                return (fill, false);
-            }
-            false => self.metrics.missed_lookups.inc(),
+        find_length: impl Fn(PartKey) -> Option<u32>,
+    ) -> (Vec<Arc<Fill>>, Vec<Arc<Fill>>) {
+        let find_length = |index| match priority {
+            Priority::Live => 0,
+            _ => find_length(PartKey { index, ..key }).unwrap_or(ASSUMED_PART_BYTES),
         };
-        let pending = self.get_or_insert_pending(key);
-        let is_new_demand = !pending.demands.contains(&(priority, requester));
-        if is_new_demand {
-            pending.demands.push((priority, requester));
-        }
-        (pending.fill.clone(), is_new_demand)
+        let (mut has_room, mut changed_fills) = (None, Vec::new());
+        let fills = Vec::from_iter((0..part_count).map(|offset| {
+            let index = key.index + offset as u64;
+            let key = PartKey { index, ..key };
+            if let Some(fill) = self.record_hit(key) {
+                return fill;
+            }
+            let can_fetch = || {
+                let indices = self.list_missing_indices(key, part_count - offset);
+                let lengths = indices.into_iter().map(find_length).map(u64::from);
+                (priority != Priority::Rewind || self.pending.len() < MAX_PENDING_FILLS)
+                    && (self.budget).has_room(lengths.sum(), priority, self.capacity_bytes)
+            };
+            let pending = if self.pending.contains_key(&key) {
+                self.metrics.collapsed_lookups.inc();
+                self.get_or_insert_pending(key, 0)
+            } else if *has_room.get_or_insert_with(can_fetch) {
+                self.metrics.missed_lookups.inc();
+                self.get_or_insert_pending(key, find_length(index))
+            } else {
+                self.metrics.failed_fills.inc();
+                let fill = Fill::new(key, self.budget.allocate_part(0));
+                fill.set_result(Err(FillError::Unavailable));
+                return fill;
+            };
+            if !pending.demands.contains(&(priority, requester)) {
+                pending.demands.push((priority, requester));
+                changed_fills.push(pending.fill.clone());
+            }
+            pending.fill.clone()
+        }));
+        (fills, changed_fills)
     }
 
     /// Returns the fill that a prefetch of `key` must supply, unless the part is complete.
     pub(crate) fn open_prefetch(&mut self, key: PartKey) -> Option<Arc<Fill>> {
-        (!self.entries.contains_key(&key)).then(|| self.get_or_insert_pending(key).fill.clone())
+        (!self.entries.contains_key(&key)).then(|| self.get_or_insert_pending(key, 0).fill.clone())
     }
 
     pub(crate) fn get_complete_part(&mut self, key: PartKey) -> Option<Bytes> {
@@ -166,9 +183,11 @@ impl Cache {
 
     /// Removes the pending fill of `key`, and stores it if it is complete with `header`.
     pub(crate) fn finish_fill(&mut self, key: PartKey, header: Option<PartHeader>) {
-        let (Some(PendingFill { fill, .. }), Some(header)) = (self.pending.remove(&key), header)
-        else {
+        let Some(PendingFill { fill, .. }) = self.pending.remove(&key) else {
             return;
+        };
+        let Some(header) = header else {
+            return self.release_fill(fill);
         };
         let track = self.tracks.get(&(key.epoch, key.track));
         let is_pinned = track.is_some_and(|track| key.index >= track.tail_start);
@@ -186,7 +205,11 @@ impl Cache {
 
     /// Removes the pending `fill` if only the cache and the caller refer to it.
     pub(crate) fn remove_unread_fill(&mut self, fill: &Arc<Fill>) -> bool {
-        Arc::strong_count(fill) <= 2 && self.pending.remove(&fill.key()).is_some()
+        let is_unread = Arc::strong_count(fill) <= 2 && self.pending.contains_key(&fill.key());
+        if is_unread {
+            self.finish_fill(fill.key(), None);
+        }
+        is_unread
     }
 
     /// Pins the track's parts from `tail_start` on, and unpins the earlier ones.
@@ -209,7 +232,9 @@ impl Cache {
     }
 
     pub(crate) fn remove_parts(&mut self, track: TrackKey, indices: Range<u64>) {
-        self.remove_range(build_key_range(track, indices));
+        for entry in self.remove_range(build_key_range(track, indices)) {
+            self.release_fill(entry.fill);
+        }
     }
 
     pub(crate) fn remove_track(&mut self, track: TrackKey) {
@@ -220,18 +245,29 @@ impl Cache {
     pub(crate) fn evict_all(&mut self) {
         self.metrics.evictions.inc_by(self.entries.len() as u64);
         self.metrics.cache_bytes.set(0);
-        self.entries.clear();
+        for entry in std::mem::take(&mut self.entries).into_values() {
+            self.release_fill(entry.fill);
+        }
         self.queues = Default::default();
     }
 
-    fn can_fetch_rewind(&self) -> bool {
-        let max_bytes = self.capacity_bytes + self.capacity_bytes.max(MIN_EVICTED_BYTES_LIMIT);
-        self.pending.len() < MAX_PENDING_FILLS && self.resident_bytes.get() as u64 <= max_bytes
+    /// See [`crate::Shared::revoke_evicted_parts`].
+    pub(crate) fn revoke_evicted_parts(&mut self, now: Instant) -> bool {
+        self.budget.revoke_evicted_parts(self.capacity_bytes, now)
     }
 
-    fn get_or_insert_pending(&mut self, key: PartKey) -> &mut PendingFill {
+    /// Drops a fill that has left the cache, and records its memory if others still hold that.
+    fn release_fill(&mut self, fill: Arc<Fill>) {
+        let allocation = fill.allocation.clone();
+        drop(fill);
+        if Arc::strong_count(&allocation) > 1 {
+            self.budget.record_eviction(&allocation, read_clock());
+        }
+    }
+
+    fn get_or_insert_pending(&mut self, key: PartKey, reserved_bytes: u32) -> &mut PendingFill {
         self.pending.entry(key).or_insert_with(|| PendingFill {
-            fill: Fill::new(key, self.resident_bytes.clone()),
+            fill: Fill::new(key, self.budget.allocate_part(reserved_bytes)),
             demands: Vec::new(),
         })
     }
@@ -306,7 +342,9 @@ impl Cache {
                     entry.requeue(key, entry.class, &mut self.queues)
                 }
                 _ => {
-                    self.remove_entry(key);
+                    if let Some(entry) = self.remove_entry(key) {
+                        self.release_fill(entry.fill);
+                    }
                     self.metrics.evictions.inc();
                 }
             }
@@ -333,6 +371,11 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        sync::atomic::{AtomicBool, Ordering},
+        time::Duration,
+    };
+
     use livetier_timeline::Checksum;
 
     use super::*;
@@ -355,9 +398,37 @@ mod tests {
             checksum: Checksum([0; 16]),
         };
         for key in indices.map(|index| build_key(TRACK, index)) {
-            cache.open_fill(key, Priority::Rewind, Requester::Downstream);
+            open_fills(cache, key.index, 1, Priority::Rewind, header.length);
             cache.finish_fill(key, Some(header));
         }
+    }
+
+    fn open_fills(
+        cache: &mut Cache,
+        index: u64,
+        part_count: usize,
+        priority: Priority,
+        length: u32,
+    ) -> Vec<Arc<Fill>> {
+        let (key, requester) = (build_key(TRACK, index), Requester::Downstream);
+        (cache.open_fills(key, part_count, priority, requester, |_| Some(length))).0
+    }
+
+    /// Returns the bytes and the revocation flag of a part of 1 MiB, unless its fill fails.
+    fn read_part(
+        cache: &mut Cache,
+        index: u64,
+        priority: Priority,
+    ) -> Option<(Bytes, Arc<AtomicBool>)> {
+        static BYTES: [u8; 1 << 20] = [0; 1 << 20];
+        let header = PartHeader {
+            length: 1 << 20,
+            checksum: Checksum([0; 16]),
+        };
+        let fill = open_fills(cache, index, 1, priority, header.length).remove(0);
+        fill.set_result(Ok((header, Bytes::from_static(&BYTES))));
+        cache.finish_fill(fill.key(), Some(header));
+        Some((fill.get_result()?.ok()?, fill.get_revocation_flag()))
     }
 
     fn count_parts(cache: &Cache, indices: Range<u64>) -> usize {
@@ -387,47 +458,82 @@ mod tests {
     #[test]
     fn evicted_parts_that_readers_still_hold_stop_rewind_misses() {
         let mut cache = create_cache(10);
-        let bytes = Bytes::from(vec![0; 1 << 20]);
-        let header = PartHeader {
-            length: 1 << 20,
-            checksum: Checksum([0; 16]),
-        };
-        let mut read_part = |index, priority| {
-            let (fill, _) =
-                cache.open_fill(build_key(TRACK, index), priority, Requester::Downstream);
-            fill.set_result(Ok((header, bytes.clone())));
-            cache.finish_fill(fill.key(), Some(header));
-            fill.get_result()?.ok()
-        };
         let responses: Vec<_> = (0..2000)
-            .map_while(|index| read_part(index, Priority::Rewind))
+            .map_while(|index| read_part(&mut cache, index, Priority::Rewind))
             .collect();
-        assert_eq!(responses.len(), 1025);
-        assert!(read_part(10_000, Priority::Live).is_some());
-        drop(responses);
-        assert!(read_part(2000, Priority::Rewind).is_some());
+        assert_eq!(responses.len(), 896);
+        let joins = (2000..4000).map_while(|index| read_part(&mut cache, index, Priority::Join));
+        let joins = Vec::from_iter(joins);
+        assert_eq!(joins.len(), 64);
+        assert!(read_part(&mut cache, 10_000, Priority::Live).is_some());
+        drop((responses, joins));
+        assert!(read_part(&mut cache, 2000, Priority::Rewind).is_some());
     }
 
     #[test]
     fn streamed_chunks_that_readers_still_hold_stop_rewind_misses() {
         let mut cache = create_cache(10);
-        let chunk = Bytes::from(vec![0; 1 << 20]);
         let header = PartHeader {
             length: 2 << 20,
             checksum: Checksum([0; 16]),
         };
         let read_chunk = |index| {
-            let (fill, _) = cache.open_fill(
-                build_key(TRACK, index),
-                Priority::Rewind,
-                Requester::Downstream,
-            );
-            fill.append_chunk(header, chunk.clone());
+            let fill = open_fills(&mut cache, index, 1, Priority::Rewind, header.length).remove(0);
+            fill.append_chunk(header, Bytes::from_static(b"first"));
             cache.finish_fill(fill.key(), None);
             futures::FutureExt::now_or_never(fill.create_reader().read_chunk())?.ok()?
         };
         let responses: Vec<_> = (0..2000).map_while(read_chunk).collect();
-        assert_eq!(responses.len(), 1025);
+        assert_eq!(responses.len(), 448);
+    }
+
+    #[test]
+    fn segments_reserve_all_their_parts_before_any_byte_arrives() {
+        let mut cache = create_cache(10);
+        let segments = Vec::from_iter(
+            (0..100).map(|msn| open_fills(&mut cache, 5 * msn, 5, Priority::Rewind, 3 << 20)),
+        );
+        let count_pending = |fills: &Vec<Arc<Fill>>| {
+            let results = fills.iter().map(|fill| fill.get_result());
+            results.filter(Option::is_none).count()
+        };
+        let pending_counts = Vec::from_iter(segments.iter().map(count_pending));
+        assert_eq!(pending_counts, [vec![5; 59], vec![0; 41]].concat());
+    }
+
+    #[test]
+    fn streamed_chunks_share_the_buffer_of_the_complete_part() {
+        let mut cache = create_cache(10);
+        let header = PartHeader {
+            length: 6,
+            checksum: Checksum::compute(b"abcdef"),
+        };
+        let fill = open_fills(&mut cache, 0, 1, Priority::Rewind, header.length).remove(0);
+        fill.append_chunk(header, Bytes::from_static(b"abc"));
+        let chunk = futures::FutureExt::now_or_never(fill.create_reader().read_chunk());
+        fill.append_chunk(header, Bytes::from_static(b"def"));
+        let part = fill.get_result().unwrap().unwrap();
+        assert_eq!(part, "abcdef");
+        assert_eq!(chunk.unwrap().unwrap().unwrap().as_ptr(), part.as_ptr());
+    }
+
+    #[test]
+    fn live_parts_revoke_the_oldest_evicted_ones_at_the_limit() {
+        let (mut cache, start) = (create_cache(10), read_clock());
+        let mut responses = Vec::new();
+        for index in 0..2000 {
+            responses
+                .extend(read_part(&mut cache, index, Priority::Live).map(|part| (index, part)));
+            assert_eq!(cache.revoke_evicted_parts(start), index >= 960);
+            responses.retain(|(_, (_, is_revoked))| !is_revoked.load(Ordering::Relaxed));
+        }
+        assert_eq!((responses[0].0, responses.len()), (1040, 960));
+
+        assert!(read_part(&mut cache, 2000, Priority::Rewind).is_none());
+        assert!(cache.revoke_evicted_parts(read_clock() + Duration::from_secs(30)));
+        responses.retain(|(_, (_, is_revoked))| !is_revoked.load(Ordering::Relaxed));
+        assert_eq!(responses.len(), 768);
+        assert!(read_part(&mut cache, 2000, Priority::Rewind).is_some());
     }
 
     #[test]

@@ -3,25 +3,27 @@
 use std::{
     future::poll_fn,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     task::{Context, Poll, Waker},
     time::Instant,
 };
 
+use append_only_bytes::{AppendOnlyBytes, BytesSlice};
 use bytes::Bytes;
 use futures::Stream;
 use livetier_timeline::{Checksum, PartKey};
 use livetier_wire::PartHeader;
 use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
 use slab::Slab;
+
+use crate::memory::Allocation;
 
 /// A cache fill. It belongs to the cache, so no reader can delay or cancel it for the others.
 #[derive(Debug)]
 pub struct Fill {
     key: PartKey,
     inner: Mutex<Inner>,
-    resident_bytes: Gauge,
+    pub(crate) allocation: Arc<Allocation>,
 }
 
 /// Reads a [`Fill`] from byte 0 at its own pace. It works with any [`Waker`], on any thread.
@@ -29,7 +31,6 @@ pub struct Fill {
 pub struct FillReader {
     fill: Arc<Fill>,
     offset: usize,
-    chunk_index: usize,
     waker_slot: Option<usize>,
 }
 
@@ -56,21 +57,24 @@ struct Inner {
 
 #[derive(Debug)]
 enum State {
-    /// The chunks never include the last byte.
+    /// All chunks and the complete part are slices of one buffer.
     Streaming {
-        chunks: Vec<Bytes>,
-        byte_count: usize,
+        buffer: Option<AppendOnlyBytes>,
+        /// It never includes the last byte.
+        readable: Bytes,
     },
     /// Length and checksum matched. Only this state ends a reader normally.
     Complete(Bytes),
     Aborted(FillError),
 }
 
-/// A complete part or a streamed chunk, which counts in `resident_bytes` until its last slice is dropped.
-struct ResidentPart {
-    bytes: Bytes,
-    resident_bytes: Gauge,
+/// The owner of a part's bytes, which keeps their allocation counted.
+struct ResidentPart<T> {
+    bytes: T,
+    _allocation: Arc<Allocation>,
 }
+
+struct BufferSlice(BytesSlice);
 
 impl Fill {
     /// The part that this fill holds.
@@ -107,10 +111,18 @@ impl Fill {
     /// The bytes that can be read so far.
     pub fn count_bytes(&self) -> usize {
         match &self.inner.lock().state {
-            State::Streaming { byte_count, .. } => *byte_count,
-            State::Complete(bytes) => bytes.len(),
+            State::Streaming {
+                readable: bytes, ..
+            }
+            | State::Complete(bytes) => bytes.len(),
             State::Aborted(_) => 0,
         }
+    }
+
+    /// Returns the flag that is set once its readers must drop the part's bytes. See
+    /// [`crate::Shared::revoke_evicted_parts`].
+    pub fn get_revocation_flag(&self) -> Arc<AtomicBool> {
+        self.allocation.is_revoked.clone()
     }
 
     /// Whether this shield has lost the part, has asked only peers for it, and has no byte yet.
@@ -137,7 +149,6 @@ impl Fill {
         FillReader {
             fill: self.clone(),
             offset: 0,
-            chunk_index: 0,
             waker_slot: None,
         }
     }
@@ -153,10 +164,10 @@ impl Fill {
         }
     }
 
-    pub(crate) fn new(key: PartKey, resident_bytes: Gauge) -> Arc<Self> {
+    pub(crate) fn new(key: PartKey, allocation: Arc<Allocation>) -> Arc<Self> {
         let state = State::Streaming {
-            chunks: Vec::new(),
-            byte_count: 0,
+            buffer: None,
+            readable: Bytes::new(),
         };
         let inner = Mutex::new(Inner {
             header: None,
@@ -168,7 +179,7 @@ impl Fill {
         Arc::new(Self {
             key,
             inner,
-            resident_bytes,
+            allocation,
         })
     }
 
@@ -177,42 +188,43 @@ impl Fill {
     pub(crate) fn append_chunk(&self, header: PartHeader, chunk: Bytes) {
         let mut inner = self.inner.lock();
         inner.header = Some(header);
-        let State::Streaming { chunks, byte_count } = &mut inner.state else {
+        let State::Streaming { buffer, readable } = &mut inner.state else {
             return;
         };
-        if *byte_count + chunk.len() < header.length as usize {
-            *byte_count += chunk.len();
-            // Responses may keep the chunk after the fill has copied it.
-            chunks.push(self.count_as_resident(chunk));
+        let length = header.length as usize;
+        let buffer = buffer.get_or_insert_with(|| {
+            self.allocation.set_length(header.length);
+            AppendOnlyBytes::with_capacity(length)
+        });
+        // The copy releases the receive buffer of which the chunk is a slice.
+        buffer.push_slice(&chunk);
+        let bytes = self.count_as_resident(BufferSlice(buffer.slice(..)));
+        if bytes.len() < length {
+            *readable = bytes;
             drop(inner);
             return self.wake_readers();
         }
-        let (chunks, mut bytes) = (
-            chunks.clone(),
-            Vec::with_capacity(*byte_count + chunk.len()),
-        );
         drop(inner);
-        // The copy also releases the receive buffers of which the chunks are slices.
-        for chunk in chunks.iter().chain([&chunk]) {
-            bytes.extend_from_slice(chunk);
-        }
-        let bytes = Bytes::from(bytes);
-        let is_valid =
-            bytes.len() == header.length as usize && Checksum::compute(&bytes) == header.checksum;
-        self.set_result(if is_valid {
-            Ok((header, bytes))
-        } else {
-            Err(FillError::Corrupt)
+        let is_valid = bytes.len() == length && Checksum::compute(&bytes) == header.checksum;
+        self.finish(match is_valid {
+            true => Ok((header, bytes)),
+            false => Err(FillError::Corrupt),
         });
     }
 
     /// Ends the fill with bytes that are already verified, or with an error.
     pub(crate) fn set_result(&self, result: Result<(PartHeader, Bytes), FillError>) {
+        self.finish(result.map(|(header, bytes)| {
+            self.allocation.set_length(header.length);
+            (header, self.count_as_resident(bytes))
+        }));
+    }
+
+    fn finish(&self, result: Result<(PartHeader, Bytes), FillError>) {
         let mut inner = self.inner.lock();
         match result {
             _ if !matches!(inner.state, State::Streaming { .. }) => return,
             Ok((header, bytes)) => {
-                let bytes = self.count_as_resident(bytes);
                 (inner.header, inner.state) = (Some(header), State::Complete(bytes))
             }
             Err(error) => inner.state = State::Aborted(error),
@@ -221,11 +233,10 @@ impl Fill {
         self.wake_readers();
     }
 
-    fn count_as_resident(&self, bytes: Bytes) -> Bytes {
-        self.resident_bytes.inc_by(bytes.len() as i64);
+    fn count_as_resident(&self, bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {
         Bytes::from_owner(ResidentPart {
             bytes,
-            resident_bytes: self.resident_bytes.clone(),
+            _allocation: self.allocation.clone(),
         })
     }
 
@@ -253,8 +264,8 @@ impl FillReader {
         let chunk = match &inner.state {
             State::Aborted(error) => return Poll::Ready(Err(*error)),
             State::Complete(bytes) => bytes.slice(self.offset..),
-            State::Streaming { chunks, .. } if self.chunk_index < chunks.len() => {
-                chunks[self.chunk_index].clone()
+            State::Streaming { readable, .. } if self.offset < readable.len() => {
+                readable.slice(self.offset..)
             }
             State::Streaming { .. } => {
                 let slot = *self
@@ -265,7 +276,6 @@ impl FillReader {
             }
         };
         self.offset += chunk.len();
-        self.chunk_index += 1;
         Poll::Ready(Ok((!chunk.is_empty()).then_some(chunk)))
     }
 }
@@ -278,15 +288,15 @@ impl Stream for FillReader {
     }
 }
 
-impl AsRef<[u8]> for ResidentPart {
+impl<T: AsRef<[u8]>> AsRef<[u8]> for ResidentPart<T> {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        self.bytes.as_ref()
     }
 }
 
-impl Drop for ResidentPart {
-    fn drop(&mut self) {
-        self.resident_bytes.dec_by(self.bytes.len() as i64);
+impl AsRef<[u8]> for BufferSlice {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 

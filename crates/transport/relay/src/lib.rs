@@ -11,6 +11,7 @@ mod event;
 mod fill;
 mod handle;
 mod link;
+mod memory;
 mod metrics;
 mod node;
 mod shared;

@@ -2,9 +2,12 @@
 //!
 //! The lock order is `timeline`, `cache`, then a fill.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -67,7 +70,8 @@ impl Shared {
     }
 
     /// Calls `read` under the timeline's read lock, which delays new records, so keep it short and
-    /// do not nest it. The other methods may be called inside. `None` before the first tail.
+    /// do not nest it. The other methods may be called inside, except those that open fills.
+    /// `None` before the first tail.
     pub fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
         let guard = self.timeline.read();
         guard
@@ -142,6 +146,13 @@ impl Shared {
         self.cache.lock().get_held_end((epoch, track))
     }
 
+    /// Near the memory limit, sets the [flags](Fill::get_revocation_flag) of the parts that have been
+    /// evicted for longest and are still held. Returns whether any such part is in memory, in which
+    /// case the caller must reset its responses.
+    pub fn revoke_evicted_parts(&self, now: Instant) -> bool {
+        self.cache.lock().revoke_evicted_parts(now)
+    }
+
     /// The recent records. Only a shield keeps them.
     pub fn backlog(&self) -> &Backlog {
         &self.backlog
@@ -155,7 +166,7 @@ impl Shared {
     }
 
     /// Returns the fills of `part_count` parts from `key` on, and the input that the engine needs if
-    /// this request changes some of them.
+    /// this request changes some of them. Below live priority it reads the timeline.
     pub fn open_fills(
         &self,
         key: PartKey,
@@ -163,12 +174,13 @@ impl Shared {
         priority: Priority,
         requester: Requester,
     ) -> (Vec<Arc<Fill>>, Option<Input>) {
-        let (mut cache, mut changed_fills) = (self.cache.lock(), Vec::new());
-        let fills = Vec::from_iter((key.index..).take(part_count).map(|index| {
-            let (fill, is_changed) = cache.open_fill(PartKey { index, ..key }, priority, requester);
-            changed_fills.extend(is_changed.then(|| fill.clone()));
-            fill
-        }));
+        let timeline = (priority != Priority::Live).then(|| self.timeline.read());
+        let find_length = |key| match timeline.as_ref()?.as_ref()?.1.find_part(key)? {
+            PartLookup::Found { part, .. } => Some(part.length),
+            _ => None,
+        };
+        let (fills, changed_fills) =
+            (self.cache.lock()).open_fills(key, part_count, priority, requester, find_length);
         let input = (!changed_fills.is_empty()).then_some(Input::PartsRequested {
             fills: changed_fills,
             priority,

@@ -104,9 +104,13 @@ impl Assembly {
         self.length == Some(self.verified_length)
     }
 
+    pub fn has_revoked_chunk(&self) -> bool {
+        self.chunks.iter().any(Chunk::is_revoked)
+    }
+
     /// Makes `bytes` the whole file.
     pub fn set_bytes(&mut self, bytes: Bytes) {
-        self.append_chunk(bytes);
+        self.append_chunk(bytes.into());
         self.verified_length = self.received_length;
         self.append_parts([], Some(self.received_length));
     }
@@ -114,7 +118,7 @@ impl Assembly {
     /// Appends the chunks of `file` that are new.
     pub fn append_rendered(&mut self, file: RenderedFile) {
         for bytes in file.chunks.into_iter().skip(self.chunks.len()) {
-            self.append_chunk(bytes);
+            self.append_chunk(bytes.into());
         }
         self.verified_length = self.received_length;
         self.append_parts([], file.is_complete.then_some(self.received_length));
@@ -166,13 +170,14 @@ impl Assembly {
 
     /// Reads what the fills have, and sends it to every reader.
     pub fn forward_bytes(&mut self, responder: &mut dyn Responder) -> Result<(), FillError> {
-        while let Some(Poll::Ready(result)) = self
-            .fills
-            .front_mut()
-            .map(|(_, reader)| reader.poll_chunk(&self.waker))
+        while let Some((fill, reader)) = self.fills.front_mut()
+            && let Poll::Ready(result) = reader.poll_chunk(&self.waker)
         {
             match result? {
-                Some(bytes) => self.append_chunk(bytes),
+                Some(bytes) => {
+                    let chunk = Chunk::from_revocable(bytes, fill.get_revocation_flag());
+                    self.append_chunk(chunk);
+                }
                 None => {
                     self.fills.pop_front();
                     self.verified_length = self.received_length;
@@ -239,9 +244,9 @@ impl Assembly {
         !self.readers.is_empty()
     }
 
-    fn append_chunk(&mut self, bytes: Bytes) {
-        self.received_length += bytes.len() as u64;
-        self.chunks.push(bytes.into());
+    fn append_chunk(&mut self, chunk: Chunk) {
+        self.received_length += chunk.len() as u64;
+        self.chunks.push(chunk);
     }
 
     /// Sends `reader` what is available, and returns whether it needs more.

@@ -173,6 +173,13 @@ impl MediaStore {
 
     /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
     pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
+        if self.relay.revoke_evicted_parts(now) {
+            let revoked = (self.assemblies).extract_if(|_, assembly| assembly.has_revoked_chunk());
+            for (_, mut assembly) in revoked {
+                assembly.abort_readers(Refusal::UpstreamUnavailable, responder);
+            }
+            responder.reset_revoked_responses();
+        }
         self.assemblies
             .retain(|_, assembly| assembly.handle_timeouts(is_stale, now, responder));
         self.growing.retain(|key| self.assemblies.contains_key(key));

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -67,6 +67,7 @@ impl TestServer {
             held_requests: Vec::new(),
             unsent_ranges: HashMap::new(),
             counters: handler_counters.clone(),
+            is_revoked: Arc::default(),
         };
         Self {
             has_resetting_clients: false,
@@ -132,6 +133,7 @@ struct TestHandler {
     held_requests: Vec<RequestId>,
     unsent_ranges: HashMap<RequestId, Range<usize>>,
     counters: Arc<Counters>,
+    is_revoked: Arc<AtomicBool>,
 }
 
 impl Handler for TestHandler {
@@ -167,6 +169,15 @@ impl Handler for TestHandler {
             "/document" => {
                 let document = Chunk::from_document(PATTERN[..length].to_vec().into());
                 responder.respond(id, &build_head(Some(length)), &[document]);
+            }
+            "/revocable" => {
+                let chunk = Chunk::from_revocable(PATTERN.slice(..length), self.is_revoked.clone());
+                responder.respond(id, &build_head(Some(length)), &[chunk]);
+            }
+            "/revoke" => {
+                self.is_revoked.store(true, Ordering::Relaxed);
+                responder.set_timer(responder.now());
+                self.held_requests.push(id);
             }
             "/reset" => {
                 responder.start_response(id, &build_head(None));
@@ -242,6 +253,11 @@ impl Handler for TestHandler {
                 responder.reset_response(id);
             }
         }
+    }
+
+    fn handle_timer(&mut self, responder: &mut dyn Responder) {
+        responder.reset_revoked_responses();
+        self.handle_message(ReleaseHeld(0), responder);
     }
 
     fn handle_cancel(&mut self, _: RequestId, _: &mut dyn Responder) {

@@ -6,7 +6,7 @@ use rustls::crypto::aws_lc_rs::ALL_CIPHER_SUITES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::clients::{
-    Client, PROTOCOLS, build_tls_config, connect_tcp, connect_tls, exchange_text,
+    Client, PROTOCOLS, build_tls_config, connect_tcp, connect_tls, exchange_text, read_body,
 };
 use crate::fixture::{PATTERN, TestServer, wait_for_counter};
 
@@ -34,6 +34,24 @@ async fn unread_documents_of_all_connections_have_one_limit() {
         .await;
     let mut client = Client::connect(&server, PROTOCOLS[0]).await;
     client.assert_pattern("/document", 90_000).await;
+}
+
+#[tokio::test]
+async fn only_responses_with_revoked_chunks_are_reset() {
+    for protocol in PROTOCOLS {
+        let server = TestServer::start_with(|config| config.thread_count = 1);
+        let mut responses = Vec::new();
+        for target in ["/revocable?30000000", "/whole?30000000"] {
+            let mut client = Client::connect(&server, protocol).await;
+            let response = client.send_request("GET", target, &[]).await.unwrap();
+            responses.push((client, response));
+        }
+        let mut client = Client::connect(&server, protocol).await;
+        client.fetch_body("/revoke").await.unwrap();
+        for ((_client, response), is_complete) in responses.into_iter().zip([false, true]) {
+            assert_eq!(read_body(response).await.is_ok(), is_complete);
+        }
+    }
 }
 
 #[tokio::test]
