@@ -113,6 +113,7 @@ pub(super) async fn get_run_sections(
 
 async fn commit_upload(request: IngestRequest, mut upload: TextUpload) -> IngestResult {
     upload.validate()?;
+    upload.validate_total_size()?;
     let origin = &request.origin;
     let received_at_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
     upload.age_us = compute_age_us(upload.arrived_at_us.take(), upload.age_us, received_at_us);

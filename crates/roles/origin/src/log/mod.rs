@@ -37,11 +37,13 @@ pub(crate) use stamp::{
 };
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
-    sync::{SetOnce, mpsc, oneshot, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, mpsc, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 
 const INPUT_QUEUE_LENGTH: usize = 256;
+/// Each later entry waits for the transfer of a larger one, so an origin proposes those one at a time.
+const MAX_SMALL_PAYLOAD_BYTES: usize = 128 << 10;
 const MIN_QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Below the lifetime of a proposal.
 pub(crate) const MAX_QUORUM_TIMEOUT: Duration = Duration::from_secs(15);
@@ -69,15 +71,19 @@ pub(crate) struct ReplicatedLog {
     is_readable: AtomicBool,
     barrier_time: Mutex<Option<Instant>>,
     inputs: mpsc::Sender<Input>,
+    large_proposals: Arc<Semaphore>,
     random: Mutex<StdRng>,
 }
 
 /// A proposal that the driver tracks.
-pub(crate) struct PendingCommit(oneshot::Receiver<Result<Outcome, Rejection>>);
+pub(crate) struct PendingCommit {
+    result: oneshot::Receiver<Result<Outcome, Rejection>>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
 
 impl PendingCommit {
     pub async fn wait_for_result(self) -> Result<Outcome, Rejection> {
-        wait_for_reply(self.0).await
+        wait_for_reply(self.result).await
     }
 }
 
@@ -140,6 +146,7 @@ impl ReplicatedLog {
             is_readable: AtomicBool::new(false),
             barrier_time: Mutex::default(),
             inputs,
+            large_proposals: Arc::new(Semaphore::new(1)),
             random: Mutex::new(random),
         };
         Ok((
@@ -207,12 +214,17 @@ impl ReplicatedLog {
 
     /// Sends `proposal` until it is applied here, or the result is dropped.
     pub async fn submit_proposal(&self, proposal: Proposal) -> PendingCommit {
-        let (reply, receiver) = oneshot::channel();
+        let ((reply, result), mut _permit) = (oneshot::channel(), None);
         match encode_within_limit(&proposal) {
-            Ok(payload) => (self.send_input(Input::Propose(proposal.id, payload, reply))).await,
+            Ok(payload) => {
+                if payload.len() > MAX_SMALL_PAYLOAD_BYTES {
+                    _permit = self.large_proposals.clone().acquire_owned().await.ok();
+                }
+                (self.send_input(Input::Propose(proposal.id, payload, reply))).await
+            }
             Err(rejection) => _ = reply.send(Err(rejection)),
         }
-        PendingCommit(receiver)
+        PendingCommit { result, _permit }
     }
 
     /// Like [`Self::submit_proposal`], but sends nothing before [`Self::release_proposal`]. Also returns
@@ -225,11 +237,17 @@ impl ReplicatedLog {
         let Ok(payload) = encode_within_limit(&proposal) else {
             return (None, self.submit_proposal(proposal).await);
         };
-        let (reply, receiver) = oneshot::channel();
+        let (reply, result) = oneshot::channel();
         let create_input =
             |message| Input::HoldProposal(proposal.id, payload, reply, leader, message);
         let message = self.call_driver(create_input).await;
-        (Some(message), PendingCommit(receiver))
+        (
+            Some(message),
+            PendingCommit {
+                result,
+                _permit: None,
+            },
+        )
     }
 
     /// Sends a held proposal: at once, or after a timeout if `proposer` has it and still leads.

@@ -3,30 +3,76 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::try_join_all;
 use http::{Request, StatusCode};
+use livetier_sequencer::Command;
 use serde_json::json;
+use tokio::time::{Instant, timeout};
 
 use super::{
     cluster::{Cluster, LIMITED_TOKEN},
     schedule::run_in_virtual_time,
 };
+use crate::log::Operation;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns a gateway's request with `cue_count` cues of 30 kB.
+fn create_text_upload(track: &str, cue_count: u32) -> String {
+    let create_cue = |index| json!({"s": index, "e": index + 1, "t": "x".repeat(30_000)});
+    let upload = json!({
+        "sender": {"Run": "first"},
+        "track": {"name": track, "kind": "text", "bandwidth": 1, "codecs": "wvtt"},
+        "cues": Vec::from_iter((0..cue_count).map(create_cue)),
+    });
+    upload.to_string()
+}
+
+#[test]
+fn large_requests_enter_the_log_one_at_a_time_and_oversized_ones_never() {
+    const ROUND_TRIP: Duration = Duration::from_millis(40);
+    run_in_virtual_time(0, async |mut schedule| {
+        let cluster = &mut schedule.cluster;
+        *cluster.network.site_delays_ms.lock() = [10; 3];
+        cluster.run_until(TIMEOUT, |_| false).await?;
+        let start = Instant::now();
+        let send_cues = async |track, cue_count, expected_status| {
+            let request = Request::post("/v1/streams/other/sources/text");
+            let upload = create_text_upload(track, cue_count);
+            let (status, body) = (cluster.send_request(0, LIMITED_TOKEN, request, upload)).await?;
+            ensure!(status == expected_status, "{status}: {body}");
+            Ok(start.elapsed())
+        };
+        ensure!(send_cues("a", 150, StatusCode::BAD_REQUEST).await? < ROUND_TRIP);
+        let uploads = ["a", "b", "c", "d"].map(|track| send_cues(track, 10, StatusCode::CREATED));
+        let mut times = try_join_all(uploads).await?;
+        times.sort();
+        let is_serial = (times.windows(2)).all(|pair| pair[1] - pair[0] >= ROUND_TRIP);
+        ensure!(is_serial, "{times:?}");
+        Ok(())
+    })
+    .unwrap();
+}
 
 #[test]
 fn request_that_fits_no_log_message_is_refused_and_stops_no_stream() {
     run_in_virtual_time(0, async |mut schedule| {
         let cluster = &mut schedule.cluster;
-        let create_cue = |index| json!({"s": index, "e": index + 1, "t": "x".repeat(30_000)});
-        let upload = json!({
-            "sender": {"Run": "first"},
-            "track": {"name": "english", "kind": "text", "bandwidth": 1, "codecs": "wvtt"},
-            "cues": Vec::from_iter((0..300).map(create_cue)),
-        });
+        let upload = create_text_upload("english", 300);
         for index in 0..3 {
+            let command = Command::PutInit {
+                stream: "first".into(),
+                track: "v0".into(),
+                writer: String::new(),
+                bytes: vec![0; 9 << 20].into(),
+            };
+            let log = &cluster.machines[index].origin.as_ref().context("down")?.log;
+            let result =
+                timeout(TIMEOUT, log.commit_operation(Operation::Command(command))).await?;
+            ensure!(result.is_err_and(|error| error.to_string().contains("in the origins' log")));
             let request = Request::post("/v1/streams/other/sources/text");
             let (status, body) =
-                (cluster.send_request(index, LIMITED_TOKEN, request, upload.to_string())).await?;
+                (cluster.send_request(index, LIMITED_TOKEN, request, upload.clone())).await?;
             ensure!(status == StatusCode::BAD_REQUEST, "{status}: {body}");
             let expected_count = cluster.acknowledged.len() + 10;
             let has_advanced = |cluster: &Cluster| cluster.acknowledged.len() >= expected_count;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use livetier_timeline::{Cue, MAX_CUE_BYTES, TrackDefinition, TrackKind, validate_name};
 use serde::{Deserialize, Serialize};
 
+use super::{feed::count_cue_bytes, retention::MAX_FEED_BYTES};
 use crate::{
     Rejection,
     dates::DATE_RANGE_US,
@@ -132,6 +133,17 @@ impl TextUpload {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Refuses an upload for which not even an empty feed has room. An origin calls this before it
+    /// proposes the upload.
+    pub fn validate_total_size(&self) -> Result<(), Rejection> {
+        let section_bytes = self.section.as_ref().map_or(0, TextSection::count_bytes);
+        validate_size(
+            "the size in bytes of the request's cues",
+            (count_cue_bytes(self.cues.iter()) + section_bytes).max(1) as u64,
+            MAX_FEED_BYTES as u64,
+        )
     }
 }
 
