@@ -25,3 +25,13 @@ To begin anew, the operator must empty the whole `data_dir`, and not only `log/`
 ## Test
 
 `origin_without_a_readable_log_forms_no_new_cluster_and_keeps_its_files`.
+
+## One bad sector
+
+That left the survivor's streams lost for one bad bit. Each file of a snapshot now ends in a parity frame, from which a start
+restores any one range of 4 KiB, or of a 32nd of a larger file. The scrub then writes the file again.
+
+Salvaging the intact streams would still lose the stream with the bad page, and would not help against a bad `snapshot.v3`. A second copy of
+each file would double the writes that [many channels](../many-channels.md) had to reduce. The parity costs a sixteenth, and at least 8 KiB a file.
+
+The tests are `snapshot_with_a_bad_sector_in_each_file_is_read_and_then_written_again` and `any_range_of_one_sector_is_restored`.

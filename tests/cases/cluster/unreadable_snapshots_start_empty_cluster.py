@@ -1,13 +1,15 @@
 """Origins whose snapshots are unreadable form a new, empty cluster, and delete all their part files.
 
 Triggers, selected with `kind=`:
-  survivor  Two origins are lost, and the survivor reboots with one flipped bit in a page file.
-  latent    One bit flips in a page file of each running origin, 12 s and several snapshots apart. All three processes
+  survivor  Two origins are lost, and the survivor reboots with an erased page file.
+  sector    The same with one erased sector in a page file and in each snapshot. The operator runs `recover`, and the stream
+            must survive.
+  latent    A page file of each running origin is erased, 12 s and several snapshots apart. All three processes
             then restart. The origins never verify or rewrite a page file, so each had an intact copy only in memory.
   backup    Each running origin is copied file by file in name order, as rsync does, and a snapshot is written between
             the listing of `log/` and the copy of `snapshot.v3`. No byte is damaged. All three backups are restored.
 Expected: the stream survives, or the origins stay unready and keep their part files until the operator decides.
-The control flips no bit, or publishes nothing during the copy.
+The control erases nothing, or publishes nothing during the copy.
 """
 
 import json
@@ -56,13 +58,12 @@ class BatchPublisher:
         time.sleep(0.5)
 
 
-def flip_page_bit(deployment: Deployment, name: str) -> None:
-    path = max(deployment.get_data_directory(name).glob("log/pages-*"), key=lambda path: path.stat().st_size)
-    with open(path, "r+b") as page_file:
-        page_file.seek(100)
-        value = page_file.read(1)[0]
-        page_file.seek(100)
-        page_file.write(bytes([value ^ (not IS_CONTROL)]))
+def erase_files(deployment: Deployment, name: str) -> None:
+    directory = deployment.get_data_directory(name)
+    paths = [max(directory.glob("log/pages-*"), key=lambda path: path.stat().st_size)]
+    for path in paths + (list(directory.glob("log/snapshot*")) if KIND == "sector" else []):
+        with open(path, "r+b") as stored_file:
+            stored_file.write(bytes(0 if IS_CONTROL else 4096 if KIND == "sector" else path.stat().st_size))
 
 
 def copy_running_origins(deployment: Deployment, publisher: BatchPublisher) -> None:
@@ -93,14 +94,14 @@ def run_scenario(deployment: Deployment):
     deployment.require_ready()
     publisher = BatchPublisher(deployment)
     publisher.cause_snapshot_with_pages()
-    if KIND == "survivor":
+    if KIND in ("survivor", "sector"):
         stop_origins(deployment, is_reboot=True)
-        flip_page_bit(deployment, "origin-1")
+        erase_files(deployment, "origin-1")
         deployment.wipe_disk("origin-2")
         deployment.wipe_disk("origin-3")
     elif KIND == "latent":
         for name in ORIGINS:
-            flip_page_bit(deployment, name)
+            erase_files(deployment, name)
             publisher.cause_snapshot_with_pages()
             time.sleep(9)
             deployment.run_command("status", "--check-nodes", *CONFIG_ARGUMENTS)
@@ -118,11 +119,15 @@ def run_scenario(deployment: Deployment):
     previous_bytes = count_part_bytes()
     for name in ORIGINS:
         deployment.start_node(name)
+    if KIND == "sector":
+        time.sleep(5)
+        deployment.run_command("recover", "--accept-data-loss", *CONFIG_ARGUMENTS, is_checked=False)
     time.sleep(35)
     exit_status = deployment.run_command("status", "--check-nodes", *CONFIG_ARGUMENTS, is_checked=False).returncode
     has_stream = "epoch" in get_stream(deployment, "final")
     log_event(f"{exit_status=} {has_stream=} part bytes of origin-1: {previous_bytes} -> {count_part_bytes()}")
     violations = ["the stream is gone, and `status --check-nodes` passes"] * (exit_status == 0 and not has_stream)
+    violations += ["the recovery has not kept the stream"] * (KIND == "sector" and not has_stream)
     return violations + ["origin-1 has deleted its part files"] * (count_part_bytes() == 0)
 
 

@@ -82,12 +82,6 @@ pub(super) fn compute_log_scale(snapshot: &Snapshot) -> u64 {
     ((written_bytes / UNSCALED_SNAPSHOT_BYTES) as u64).max(1)
 }
 
-/// Returns the space for a successor of `snapshot` that shares no page with it.
-fn compute_reserve(snapshot: &Snapshot) -> u64 {
-    let page_bytes: usize = snapshot.pages.iter().map(|page| page.bytes.len()).sum();
-    (snapshot.state.len() + page_bytes) as u64
-}
-
 /// Stores a snapshot of the peer that `status` names, or else of this origin. A failure returns
 /// after a delay.
 pub(super) async fn store_snapshot(
@@ -159,6 +153,6 @@ async fn store_peer_snapshot(
 fn write_snapshot(origin: &Origin, disk: &Disk, snapshot: &Snapshot) -> Result<()> {
     // Before the write, so that parts leave room for the next attempt if this one fails.
     let store = &origin.parts.store;
-    store.set_log_reserve(compute_reserve(snapshot));
+    store.set_log_reserve(Disk::compute_snapshot_bytes(snapshot));
     Ok(disk.write_snapshot(snapshot)?)
 }

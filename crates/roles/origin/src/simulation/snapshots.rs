@@ -108,13 +108,14 @@ fn packed_pages_outlast_a_power_cut_and_are_replaced_from_a_peer() {
     .unwrap();
 }
 
-/// Erases the first checksum of each file of `log/` whose name begins with `prefix`.
+/// Erases each file of `log/` whose name begins with `prefix`, from its first checksum on. No parity
+/// can restore that.
 fn corrupt_files(machine: &Machine, prefix: &str) -> Result<()> {
     for entry in fs::read_dir(machine.get_data_directory().join("log"))? {
         let entry = entry?;
         if entry.file_name().to_string_lossy().starts_with(prefix) {
             let mut bytes = fs::read(entry.path())?;
-            bytes[8..16].fill(0);
+            bytes[8..].fill(0);
             machine.disk.lock().overwrite_file(&entry.path(), bytes);
         }
     }

@@ -1,6 +1,7 @@
 //! The files of one replica.
 
 mod log_file;
+mod parity;
 mod retention;
 mod scrub;
 
@@ -112,7 +113,7 @@ impl Disk {
     /// Returns the snapshot, or an earlier one if it is absent, corrupt or incomplete.
     pub fn read_snapshot(&self) -> io::Result<Option<Snapshot>> {
         if let Some(encoded) = self.read_converted(SNAPSHOT)? {
-            match self.decode_snapshot(&encoded)? {
+            match self.decode_snapshot(encoded)? {
                 None => tracing::warn!("the snapshot is corrupt, or lacks a page file"),
                 snapshot => return Ok(snapshot),
             }
@@ -186,7 +187,7 @@ impl Disk {
         });
         let mut encoded = snapshot.encode_without_pages();
         let page_bytes: usize = files.iter().map(|file| file.count_bytes()).sum();
-        let required_bytes = encoded.len() + page_bytes;
+        let required_bytes = parity::compute_stored_bytes(encoded.len() + page_bytes);
         if !self.has_free_bytes(required_bytes)? && retained.keep_newest(1) {
             self.remove_unused_files(retained)?;
         }
@@ -196,7 +197,8 @@ impl Disk {
         }
         for file in files {
             let (number, stamp) = (file.compute_number(), Mutex::default());
-            self.replace_file(&format_page_stem(number), &stamp, &file.encode())?;
+            let stored = parity::append_parity(file.encode());
+            self.replace_file(&format_page_stem(number), &stamp, &stored)?;
             stamps.extend(stamp.into_inner().map(|stamp| (number, stamp)));
             catalog.add_file(&file);
         }
@@ -204,7 +206,8 @@ impl Disk {
         if !snapshot.pages.is_empty() {
             encode_frame(&manifest, &mut encoded);
         }
-        self.replace_file(SNAPSHOT, &self.snapshot_stamp, &encoded)?;
+        let stored = parity::append_parity(encoded);
+        self.replace_file(SNAPSHOT, &self.snapshot_stamp, &stored)?;
         stamps.retain(|number, _| manifest.files.binary_search(number).is_ok());
         *self.page_stamps.lock() = stamps.clone().into_iter().collect();
         self.is_snapshot_lost.store(false, Ordering::Relaxed);
@@ -216,6 +219,12 @@ impl Disk {
             tracing::warn!(%error, "cannot remove the files of an earlier snapshot");
         }
         Ok(())
+    }
+
+    /// Returns the size of the files of `snapshot`, if it shares no page with another.
+    pub fn compute_snapshot_bytes(snapshot: &Snapshot) -> u64 {
+        let page_bytes: usize = snapshot.pages.iter().map(|page| page.bytes.len()).sum();
+        parity::compute_stored_bytes(snapshot.state.len() + page_bytes) as u64
     }
 
     /// The size of the snapshot's files. The next one is written beside them, and can need as much space.
@@ -234,7 +243,8 @@ impl Disk {
         self.is_snapshot_lost.load(Ordering::Relaxed)
     }
 
-    fn decode_snapshot(&self, mut encoded: &[u8]) -> io::Result<Option<Snapshot>> {
+    fn decode_snapshot(&self, stored: Vec<u8>) -> io::Result<Option<Snapshot>> {
+        let mut encoded = &parity::restore_frames(stored)[..];
         let (snapshot, manifest) = match Snapshot::decode_without_pages(&mut encoded) {
             Some((snapshot, 1..)) => (snapshot, decode_frame(&mut encoded)),
             decoded => return Ok(decoded.map(|(snapshot, _)| snapshot)),
@@ -248,7 +258,7 @@ impl Disk {
             stored
                 .stamps
                 .extend(self.read_stamp(&stem)?.map(|stamp| (number, stamp)));
-            ignore_absence(fs::read(self.get_path(&stem)))
+            Ok(ignore_absence(fs::read(self.get_path(&stem)))?.map(parity::restore_frames))
         })?;
         Ok(pages.map(|pages| {
             *self.page_stamps.lock() = stored.stamps.clone().into_iter().collect();
@@ -523,7 +533,11 @@ mod tests {
             (names.filter(|name| name.starts_with(PAGES_PREFIX))).map(|name| directory.join(name));
         let mut files = Vec::from_iter(paths.map(|path| {
             let metadata = fs::metadata(&path).unwrap();
-            (metadata.len() / 1000, path, metadata.ino())
+            (
+                parity::restore_frames(fs::read(&path).unwrap()).len() as u64 / 1000,
+                path,
+                metadata.ino(),
+            )
         }));
         files.sort();
         files
@@ -633,6 +647,27 @@ mod tests {
                 assert_eq!(disk.read_snapshot().unwrap().as_ref(), Some(&snapshot));
             }
         }
+    }
+
+    #[test]
+    fn snapshot_with_a_bad_sector_in_each_file_is_read_and_then_written_again() {
+        let (directory, snapshot) = (tempfile::tempdir().unwrap(), create_paged_snapshot(0..200));
+        let disk = Disk::open(directory.path()).unwrap();
+        disk.write_snapshot(&snapshot).unwrap();
+        let page_path = list_page_files(directory.path()).remove(0).1;
+        let paths = [page_path, disk.get_path(SNAPSHOT)];
+        let expected = paths.each_ref().map(|path| fs::read(path).unwrap());
+        drop(disk);
+        for (path, mut bytes) in paths.iter().zip(expected.clone()) {
+            bytes[..4096].fill(0);
+            fs::write(path, bytes).unwrap();
+        }
+        let disk = Disk::open(directory.path()).unwrap();
+        assert_eq!(disk.read_snapshot().unwrap().as_ref(), Some(&snapshot));
+        (disk.list_files().into_iter()).for_each(|file| _ = disk.verify_file(file));
+        assert!(disk.is_snapshot_lost());
+        disk.write_snapshot(&snapshot).unwrap();
+        assert!(paths.map(|path| fs::read(path).unwrap()) == expected);
     }
 
     #[test]

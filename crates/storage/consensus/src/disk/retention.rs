@@ -67,7 +67,7 @@ impl Disk {
         }
         for index in indices.into_iter().rev() {
             let path = self.get_path(&format_numbered_stem(RETAINED_PREFIX, index));
-            if let Some(snapshot) = self.decode_snapshot(&fs::read(path)?)? {
+            if let Some(snapshot) = self.decode_snapshot(fs::read(path)?)? {
                 return Ok(Some(snapshot));
             }
         }

@@ -81,7 +81,7 @@ impl Disk {
     }
 }
 
-fn has_valid_frames(mut encoded: &[u8]) -> bool {
+pub(super) fn has_valid_frames(mut encoded: &[u8]) -> bool {
     while !encoded.is_empty() {
         if take_frame(&mut encoded).is_none() {
             return false;
