@@ -51,8 +51,12 @@ pub async fn run(context: NodeContext) -> Result<()> {
     allocator::keep_freed_memory();
     let data_dir = context.node().data_dir.clone();
     let host = Arc::new(context.clone());
+    let store_options = Options {
+        keeps_file_names: true,
+        ..Options::default()
+    };
     let (origin, mut driver) =
-        tokio::task::spawn_blocking(|| Origin::open(context, host, Options::default()))
+        tokio::task::spawn_blocking(move || Origin::open(context, host, store_options))
             .await?
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
     allocator::return_freed_memory();

@@ -95,6 +95,13 @@ impl FileTable {
         state.disk_bytes = disk_bytes;
     }
 
+    /// Notes that `file` has been replaced by `disk_bytes` of intact entries.
+    pub fn record_rewrite(&mut self, file: FileId, disk_bytes: u64) {
+        self.resize_file(file, disk_bytes);
+        let state = self.files.entry(file).or_default();
+        (state.live_bytes, state.has_corrupt_header) = (disk_bytes, false);
+    }
+
     pub fn remove_file(&mut self, file: FileId) {
         self.disk_bytes -= self.files.remove(&file).map_or(0, |state| state.disk_bytes);
         self.unloaded_files.remove(&file);

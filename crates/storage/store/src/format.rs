@@ -110,7 +110,7 @@ pub(crate) fn is_header_intact(file: &File, checksum: Checksum, location: Locati
         && header == encode_header(checksum, location.length)
 }
 
-/// Fills `entries` from the index file of `file`. Without an intact one, it scans and seals the data
+/// Fills `entries` from the index file of `file`. Without a current one, it scans and seals the data
 /// file. After an I/O error, `entries` has those that could be read, and the file is not sealed.
 ///
 /// Returns the number of corrupt ranges that a scan found before an intact entry. One at the end of
@@ -126,13 +126,16 @@ pub(crate) fn load_entries(
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         result => result,
     };
-    if let Some(indexed) = encoded
-        .as_ref()
-        .ok()
-        .and_then(|bytes| decode_index(bytes, file))
-    {
+    let indexed = (encoded.as_ref().ok()).and_then(|bytes| decode_index(bytes, file));
+    // A backup can have the index file of another version of the data file.
+    let is_current = |indexed: &[Entry]| {
+        indexed.last().is_some_and(|&(checksum, location)| {
+            location.get_end_offset() == data_bytes && is_header_intact(&data, checksum, location)
+        })
+    };
+    let mut indexed = indexed.unwrap_or_default();
+    if is_current(&indexed) {
         *entries = indexed;
-        entries.retain(|(_, location)| location.get_end_offset() <= data_bytes);
         return Ok(0);
     }
     // After a process crash, bytes that are readable may still be only in the page cache.
@@ -140,11 +143,22 @@ pub(crate) fn load_entries(
     // After a failed fsync, the page cache has bytes that no later fsync writes.
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(&data, 0, None, rustix::fs::Advice::DontNeed)?;
-    if scan_entries(&data, file, entries)? != data_bytes {
-        // An unreadable index file may list parts behind a corrupt header.
+    let scanned_bytes = scan_entries(&data, file, entries);
+    let was_sealed = !indexed.is_empty();
+    // The index file may list parts behind a corrupt or unreadable header.
+    let end_offset = entries.last().map_or(0, |entry| entry.1.get_end_offset());
+    indexed.retain(|&(checksum, location)| {
+        location.get_header_offset() >= end_offset
+            && !read_part(&data, checksum, location).is_err_and(|error| is_corruption(error.kind()))
+    });
+    entries.append(&mut indexed);
+    if scanned_bytes? != data_bytes {
         encoded?;
     }
     write_index(directory, file, entries);
+    if was_sealed {
+        return Ok(0);
+    }
     let (mut end_offset, mut corruption_count) = (0, 0);
     for (_, location) in entries {
         corruption_count += u64::from(location.get_header_offset() != end_offset);

@@ -2,17 +2,13 @@
 
 use std::{
     collections::HashSet,
-    fs::{self, File},
     io::{self, ErrorKind},
     time::Duration,
 };
 
 use livetier_timeline::Checksum;
 
-use crate::{
-    Store,
-    format::{self, Entry, FileId, HEADER_BYTES},
-};
+use crate::{Store, format};
 
 /// Limits the compactions of one collection, which delay the next collection.
 const MAX_COMPACTED_BYTES: u64 = 1 << 30;
@@ -110,43 +106,6 @@ impl Store {
         } else {
             files.unlocated_parts = Some(parts);
         }
-    }
-
-    /// Moves `entries` out of `file` and deletes it. The file is truncated after each batch, from
-    /// its end, so that a full disk needs space for only one batch.
-    fn reclaim_file(&self, file: FileId, entries: &[Entry]) -> io::Result<()> {
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for &(checksum, location) in entries.iter().rev() {
-            let entry_bytes = u64::from(location.length) + HEADER_BYTES as u64;
-            if batch_bytes + entry_bytes > self.get_compaction_batch_bytes() {
-                self.bulk_writer.append_parts(self, &batch, None)?;
-                (batch, batch_bytes) = (Vec::new(), 0);
-                self.truncate_file(file, location.get_end_offset())?;
-            }
-            batch.extend(self.get(checksum)?.map(|bytes| (checksum, bytes)));
-            batch_bytes += entry_bytes;
-        }
-        self.bulk_writer.append_parts(self, &batch, None)?;
-        self.delete_file(file)
-    }
-
-    fn truncate_file(&self, file: FileId, length: u64) -> io::Result<()> {
-        let path = file.to_data_path(&self.directory);
-        File::options().write(true).open(path)?.set_len(length)?;
-        self.index.write().files.resize_file(file, length);
-        Ok(())
-    }
-
-    fn delete_file(&self, file: FileId) -> io::Result<()> {
-        let directory = &self.directory;
-        for path in [file.to_index_path(directory), file.to_data_path(directory)] {
-            match fs::remove_file(path) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        self.index.write().files.remove_file(file);
-        Ok(())
     }
 }
 

@@ -198,6 +198,21 @@ impl Store {
         lists
     }
 
+    /// Gives new offsets to those of `entries` that a write has not moved to another file.
+    pub(crate) fn relocate_entries(&self, entries: &[Entry]) {
+        for batch in entries.chunks(SCAN_BATCH_ENTRIES) {
+            let mut index = self.index.write();
+            for &(checksum, location) in batch {
+                index.entries.update_part(checksum, |part| {
+                    if part.location.file == location.file {
+                        part.location = location;
+                    }
+                });
+            }
+            RwLockWriteGuard::unlock_fair(index);
+        }
+    }
+
     /// Removes the entries whose bytes are gone, and counts them as dropped.
     pub(crate) fn drop_entries(&self, is_gone: impl Fn(Location) -> bool) {
         let mut removed_count = 0;

@@ -5,6 +5,7 @@
 //! described in `docs/origin.md`.
 
 mod bulk;
+mod compaction;
 mod directory;
 mod files;
 mod format;
@@ -40,6 +41,9 @@ pub struct Options {
     pub max_bytes: Option<u64>,
     /// The size at which a file is sealed. Space is reclaimed in whole files.
     pub file_bytes: u64,
+    /// Whether a compaction leaves parts under the name of their file where it can, so that a copy of
+    /// the directory has them all. Otherwise it merges sparse files.
+    pub keeps_file_names: bool,
 }
 
 impl Default for Options {
@@ -48,6 +52,7 @@ impl Default for Options {
             sync: true,
             max_bytes: None,
             file_bytes: 64 << 20,
+            keeps_file_names: false,
         }
     }
 }
@@ -70,6 +75,8 @@ pub struct Store {
     index: RwLock<Index>,
     /// Held while files are loaded, compacted or deleted.
     maintenance: Mutex<()>,
+    /// Keeps a read from pairing a location with another version of its file.
+    file_replacement: RwLock<()>,
     /// The size of the files after the latest collection. `None` if that has left work undone.
     collected_disk_bytes: Mutex<Option<u64>>,
     /// The size of the latest write that was refused for lack of space.
@@ -108,6 +115,7 @@ impl Store {
             options,
             index: RwLock::default(),
             maintenance: Mutex::default(),
+            file_replacement: RwLock::default(),
             collected_disk_bytes: Mutex::default(),
             refused_bytes: AtomicU64::default(),
             reserved_bytes: AtomicU64::default(),
@@ -116,6 +124,8 @@ impl Store {
             live_writer: Writer::default(),
             bulk_writer: Writer::default(),
         };
+        // The next compaction replaces a file that cannot be removed.
+        _ = store.remove_temporary_file();
         store.load_directory()?;
         Ok(store)
     }
@@ -157,10 +167,13 @@ impl Store {
     /// copy may be the last one, so it is read again by each call until a write replaces it.
     pub fn get(&self, checksum: Checksum) -> io::Result<Option<Bytes>> {
         loop {
+            let guard = self.file_replacement.read();
             let Some(location) = self.index.read().find_location(checksum) else {
                 return Ok(None);
             };
-            let result = match File::open(location.file.to_data_path(&self.directory)) {
+            let file = File::open(location.file.to_data_path(&self.directory));
+            drop(guard);
+            let result = match file {
                 Err(error) if is_resource_exhaustion(&error) => return Err(error),
                 file => file.and_then(|file| {
                     if !format::is_header_intact(&file, checksum, location) {

@@ -22,6 +22,7 @@ const OPTIONS: Options = Options {
     sync: false,
     max_bytes: None,
     file_bytes: 4000,
+    keeps_file_names: true,
 };
 
 fn compute_checksum(seed: u8) -> Checksum {
@@ -299,6 +300,50 @@ fn file_with_a_minority_of_garbage_is_compacted() {
     run_collections(&store, 6, &live_seeds);
     assert_eq!(store.get_usage().disk_bytes, 6 * 1020);
     assert_stored(&store, live_seeds);
+}
+
+#[test]
+fn copy_of_the_listed_files_has_all_live_parts_whenever_a_compaction_runs() {
+    let live_seeds = [1, 3, 4, 7, 8, 9, 13];
+    for (copied_count, is_reversed) in (0..8).flat_map(|count| [(count, false), (count, true)]) {
+        let (directory, backup) = (tempdir().unwrap(), tempdir().unwrap());
+        let store = create_store(directory.path(), 15);
+        let mut paths = list_paths(directory.path());
+        if is_reversed {
+            paths.reverse();
+        }
+        for (index, path) in paths.iter().enumerate() {
+            if index == copied_count {
+                run_collections(&store, 6, &live_seeds);
+                assert_eq!(store.get_usage().disk_bytes, 7 * 1020);
+            }
+            if path.exists() {
+                fs::copy(path, backup.path().join(path.file_name().unwrap())).unwrap();
+            }
+        }
+        for _ in 0..2 {
+            assert_stored(&create_store(backup.path(), 0), live_seeds);
+        }
+    }
+}
+
+#[test]
+fn reads_during_compactions_find_every_live_part() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 240);
+    std::thread::scope(|scope| {
+        let collector = scope.spawn(|| {
+            for first_index in 1..4 {
+                let live_seeds = Vec::from_iter((0..240).filter(|seed| seed % 4 >= first_index));
+                run_collections(&store, 6, &live_seeds);
+            }
+        });
+        while !collector.is_finished() {
+            assert_stored(&store, (3..240).step_by(4));
+        }
+    });
+    let usage = store.get_usage();
+    assert_eq!((usage.disk_bytes, usage.dropped_count), (60 * 1020, 0));
 }
 
 #[test]

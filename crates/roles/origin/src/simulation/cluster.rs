@@ -88,6 +88,7 @@ impl Cluster {
         let file_bytes = *[1 << 10, 8 << 10, 64 << 20].choose(&mut random).unwrap();
         let store_options = options.unwrap_or(Options {
             file_bytes,
+            keeps_file_names: seed % 4 != 3,
             ..Options::default()
         });
         config.origin.max_disk_bytes = store_options.max_bytes;

@@ -71,9 +71,11 @@ impl ErrorInjector {
         };
         let name = path.strip_prefix(&self.root).unwrap().to_string_lossy();
         let file_kind = match name.strip_prefix("parts/") {
-            Some(name) => format!("parts/N{}", name.trim_start_matches(char::is_numeric)),
+            Some(name) if name.starts_with(char::is_numeric) => {
+                format!("parts/N{}", name.trim_start_matches(char::is_numeric))
+            }
             None if name.starts_with("log/snapshot-") => "log/snapshot-N.v3".into(),
-            None => name.into(),
+            _ => name.into(),
         };
         let site = CallSite {
             call,

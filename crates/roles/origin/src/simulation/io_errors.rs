@@ -32,6 +32,7 @@ const STORE_OPTIONS: Options = Options {
     sync: true,
     max_bytes: Some(32 << 10),
     file_bytes: 2 << 10,
+    keeps_file_names: true,
 };
 /// Longer than the pause of the scrub, plus the time for which a ready origin may lack a part.
 const SCRUB_DURATION: Duration = Duration::from_secs(14);
@@ -41,8 +42,26 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[test]
 fn error_at_each_call_site_loses_no_part() {
+    let rewrite_calls = [Call::Write, Call::Sync, Call::Rename];
+    check_call_sites(
+        STORE_OPTIONS,
+        &rewrite_calls.map(|call| (call, "parts/compaction.tmp")),
+    );
+}
+
+/// An origin moves parts to other files when its disk is nearly full.
+#[test]
+fn error_at_each_call_site_with_moved_parts_loses_no_part() {
+    let options = Options {
+        keeps_file_names: false,
+        ..STORE_OPTIONS
+    };
+    check_call_sites(options, &[(Call::Unlink, "parts/N.v3.parts")]);
+}
+
+fn check_call_sites(options: Options, compaction_calls: &[(Call, &str)]) {
     let [early_sites, idle_sites] =
-        [false, true].map(|has_idle_period| run_workload(None, has_idle_period).unwrap());
+        [false, true].map(|has_idle_period| run_workload(options, None, has_idle_period).unwrap());
     let sites = &early_sites | &idle_sites;
     let calls = BTreeSet::from_iter(sites.iter().map(|site| (site.call, &site.file_kind[..])));
     println!("{} call sites", sites.len());
@@ -58,9 +77,11 @@ fn error_at_each_call_site_loses_no_part() {
         (Call::Write, "parts/N.v3.parts"),
         (Call::Sync, "parts/N.v3.parts"),
         (Call::Stat, "parts/N.v3.parts"),
-        (Call::Unlink, "parts/N.v3.parts"),
-    ] {
-        assert!(calls.contains(&expected), "no site has {expected:?}");
+    ]
+    .iter()
+    .chain(compaction_calls)
+    {
+        assert!(calls.contains(expected), "no site has {expected:?}");
     }
     let errors = sites
         .iter()
@@ -74,7 +95,7 @@ fn error_at_each_call_site_loses_no_part() {
                 matches!(site.call, Call::Open | Call::Read) && site.file_kind.ends_with(".parts");
             let has_idle_period =
                 !early_sites.contains(site) || (is_part_read && idle_sites.contains(site));
-            let failure = run_workload(Some(error.clone()), has_idle_period).err()?;
+            let failure = run_workload(options, Some(error.clone()), has_idle_period).err()?;
             Some(format!("{error:?}: {failure}"))
         })
         .collect();
@@ -88,10 +109,11 @@ fn error_at_each_call_site_loses_no_part() {
 
 /// Returns the call sites that the faulty origin has reached. Up to `error`, all runs are equal.
 fn run_workload(
+    options: Options,
     error: Option<(CallSite, ErrorDuration)>,
     has_idle_period: bool,
 ) -> Result<BTreeSet<CallSite>> {
-    run_with_store_options(0, Some(STORE_OPTIONS), async |mut schedule| {
+    run_with_store_options(0, Some(options), async |mut schedule| {
         let disk = schedule.cluster.machines[FAULTY].disk.clone();
         disk.lock().errors.visited_sites = Some(BTreeSet::new());
         disk.lock().errors.pending_errors.extend(error.clone());

@@ -110,7 +110,7 @@ fn unreadable_part_does_not_stop_the_compaction_of_other_files() {
         let _ = store.collect_garbage(|| [0, 5].map(compute_checksum));
     }
     FAILING_OFFSET.set(None);
-    assert!(!get_data_path(directory.path(), 1).exists());
+    assert_eq!(store.get_usage().disk_bytes, 5 * 1020);
     assert_stored(&store, [0, 5]);
 }
 
@@ -208,8 +208,9 @@ fn parts_behind_a_corrupt_header_survive_reopening_after_a_scrub() {
         let _ = store.get(compute_checksum(0));
         assert_stored(&create_store(directory.path(), 0), 1..3);
         run_collections(&store, 1, &[0, 1, 2]);
-        assert!(!get_data_path(directory.path(), 0).exists());
         assert_stored(&store, 1..3);
+        fs::remove_file(get_data_path(directory.path(), 0).with_extension("index")).unwrap();
+        assert_stored(&create_store(directory.path(), 0), 1..3);
     }
 }
 
