@@ -111,7 +111,8 @@ impl Snapshot {
 /// One frame of the log file.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogRecord {
-    /// The first record of the file: the entry that precedes its entries.
+    /// The first record of a file: the entry that precedes its entries. Where files are joined, it
+    /// replaces the entries after that one.
     Base(LogId),
     Term(u64),
     /// Replaces the entries from `index` on.
@@ -150,6 +151,21 @@ pub(crate) fn find_equivalent_frames<'a>(stored: &'a [u8], replacement: &[u8]) -
     is_equivalent.then_some(&stored[..stored.len() - remainder.len()])
 }
 
+/// Returns the entry that precedes those of a log file.
+pub(crate) fn find_base(mut encoded: &[u8]) -> Option<LogId> {
+    match decode_frame(&mut encoded)? {
+        LogRecord::Base(base) => Some(base),
+        _ => None,
+    }
+}
+
+/// Returns the prefix of a log file that [`decode_log`] accepts.
+pub(crate) fn find_intact_records(stored: &[u8]) -> &[u8] {
+    let mut remainder = stored;
+    decode_records(&mut remainder);
+    &stored[..stored.len() - remainder.len()]
+}
+
 fn is_padding(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
 }
@@ -157,9 +173,14 @@ fn is_padding(bytes: &[u8]) -> bool {
 /// Advances `input` past the records that it accepts.
 fn decode_records(input: &mut &[u8]) -> (u64, Log) {
     let (mut term, mut log, mut encoded) = (0, Log::default(), *input);
+    let total_bytes = input.len();
     while let Some(record) = decode_frame(&mut encoded) {
         match record {
-            LogRecord::Base(base) => log = Log::new(base),
+            LogRecord::Base(base) if input.len() == total_bytes => log = Log::new(base),
+            LogRecord::Base(base) if log.get_id(base.index) == Some(base) => {
+                log.truncate_after(base.index);
+            }
+            LogRecord::Base(_) => break,
             LogRecord::Term(stored_term) => term = stored_term,
             LogRecord::QuorumIndex(index) => log.raise_quorum_index(index),
             LogRecord::Entry { index, entry } => {

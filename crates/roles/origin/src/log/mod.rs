@@ -108,7 +108,7 @@ impl ReplicatedLog {
         let mut replica = Replica::new(
             id,
             random.random(),
-            &disk.read_log()?,
+            &disk.read_log_after(state.applied.index)?,
             state.applied,
             &state.branches,
         );

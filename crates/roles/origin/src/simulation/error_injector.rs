@@ -11,7 +11,7 @@ use super::system_calls::Call;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallSite {
     pub call: Call,
-    /// The path under `data_dir`, without the number of a part file or a retained snapshot.
+    /// The path under `data_dir`, without the number of a part file or a retained one.
     pub file_kind: String,
     previous_call: Option<(Call, String)>,
 }
@@ -75,6 +75,7 @@ impl ErrorInjector {
                 format!("parts/N{}", name.trim_start_matches(char::is_numeric))
             }
             None if name.starts_with("log/snapshot-") => "log/snapshot-N.v3".into(),
+            None if name.starts_with("log/log-") => "log/log-N.v3".into(),
             _ => name.into(),
         };
         let site = CallSite {

@@ -27,9 +27,14 @@ const MAX_SUFFIX_BYTES: usize = 4 << 10;
 impl Disk {
     pub(super) fn replace_log(&self, bytes: &[u8]) -> io::Result<()> {
         match self.replace_file(LOG, &self.log_stamp, bytes) {
-            Err(error) if is_out_of_space(&error) && self.reuse_log(bytes)? => Ok(()),
-            result => result.map(|()| self.set_log_suffix(bytes)),
+            Err(error) if is_out_of_space(&error) && self.reuse_log(bytes)? => return Ok(()),
+            result => result?,
         }
+        self.set_log_suffix(bytes);
+        if let Err(error) = self.retain_log(bytes) {
+            tracing::warn!(%error, "cannot link the log, so a copy of the running origin can be incomplete");
+        }
+        Ok(())
     }
 
     pub(super) fn append_to_log(&self, bytes: &[u8]) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod log_file;
 mod parity;
+mod retained_logs;
 mod retention;
 mod scrub;
 

@@ -16,7 +16,9 @@ use crate::{Snapshot, page_files::FileNumber};
 
 const RETAINED_PREFIX: &str = "snapshot-";
 /// A copy of the directory can take as long as this many snapshots.
-const MAX_RETAINED_COUNT: usize = 16;
+pub(super) const MAX_RETAINED_COUNT: usize = 16;
+/// A larger state without pages has the rules of version 3, and can take hundreds of MB.
+const MAX_UNPAGED_BYTES: usize = 4 << 20;
 
 /// The snapshots that this process has written, oldest first.
 #[derive(Debug, Default)]
@@ -31,8 +33,8 @@ struct RetainedSnapshot {
 }
 
 impl RetainedSnapshots {
-    /// A snapshot without pages is one file, and needs no predecessor. One of another branch may be
-    /// of an abandoned history.
+    /// A large snapshot without pages is one file, and keeps no predecessor. One of another branch may
+    /// be of an abandoned history.
     pub fn add_snapshot(&mut self, snapshot: &Snapshot, page_files: Vec<FileNumber>) {
         let added = RetainedSnapshot {
             index: snapshot.last.index,
@@ -40,7 +42,7 @@ impl RetainedSnapshots {
             page_files,
         };
         self.0.retain(|earlier| {
-            !snapshot.pages.is_empty()
+            (!snapshot.pages.is_empty() || snapshot.state.len() <= MAX_UNPAGED_BYTES)
                 && earlier.branch_id == added.branch_id
                 && earlier.index < added.index
         });
