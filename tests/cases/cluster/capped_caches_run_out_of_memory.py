@@ -1,7 +1,7 @@
 """An edge or a shield whose memory is capped a little above its documented limit aborts under slow readers.
 
 Promise: parts use at most `cache_mib` and that much again or 1 GiB. Unsent documents and held requests use at most
-64 MiB and 16 MiB for each thread.
+64 MiB and 32 MiB for each thread.
 Trigger: no fault. The edge has 4 threads, and RLIMIT_DATA caps it and its shield.
 load=rewinds    waves of viewers request old segments of mixed sizes, over HTTP/1.1 and HTTP/2, with and without Range.
                 They read nothing, and leave after each wave.

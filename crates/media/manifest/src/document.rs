@@ -144,6 +144,14 @@ impl Fragment {
         })
     }
 
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.text).expect("a fragment is created from a string")
+    }
+
+    pub fn len(&self) -> usize {
+        self.text.len()
+    }
+
     /// Creates a fragment for a single response. It is stored without compression (RFC 1951, section
     /// 3.2.4, and RFC 7932, section 9.2), because compressing a short text costs more than sending it.
     pub fn new_stored(text: String) -> Arc<Self> {

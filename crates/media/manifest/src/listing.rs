@@ -81,6 +81,8 @@ pub(crate) struct Block {
     pub fragment: OnceLock<Arc<Fragment>>,
     /// The text of the group that this block begins, if any.
     pub group_fragment: OnceLock<Arc<Fragment>>,
+    /// The piece of a DASH timeline that begins in this block, if any, with the offset of its decode times.
+    pub timeline_fragment: OnceLock<(i64, Arc<Fragment>)>,
 }
 
 /// A segment without its parts.
@@ -397,6 +399,12 @@ impl TrackListing {
         }
     }
 
+    /// Returns the block with segment `msn`, unless that is recent.
+    pub(crate) fn find_block(&self, msn: u64) -> Option<&Block> {
+        let offset = usize::try_from(msn.checked_sub(self.msns.as_ref()?.start)?).ok()?;
+        self.history.get(offset / BLOCK_LENGTH).map(Arc::as_ref)
+    }
+
     /// Returns a segment with its parts. All segments of the live window are recent.
     pub(crate) fn get_recent_segment(&self, msn: u64) -> Option<&Segment> {
         let offset = msn.checked_sub(self.tail.front()?.header.msn)?;
@@ -443,6 +451,7 @@ impl TrackListing {
                 entries,
                 fragment: OnceLock::new(),
                 group_fragment: OnceLock::new(),
+                timeline_fragment: OnceLock::new(),
             }));
         }
         blocks.retain(|block| !is_expired(block));

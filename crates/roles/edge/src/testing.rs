@@ -1,7 +1,7 @@
 //! An edge without threads, sockets or a clock, for simulations.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -24,6 +24,8 @@ const BATCH_TIMEOUT: Duration = Duration::from_millis(20);
 pub struct ManualEdge {
     /// Whether the next connections use HTTP/1.1.
     pub uses_http1: bool,
+    /// Whether a connection gets a requested turn only from [`Self::serve_turn`].
+    pub holds_turns: bool,
     listing_publisher: ListingPublisher,
     worker: Worker,
     sender: InboxSender,
@@ -46,6 +48,7 @@ struct ManualServer {
     is_full: bool,
     turn_delay: Option<Duration>,
     shed_connections: Vec<u64>,
+    turn_requests: BTreeSet<u64>,
     /// By connection.
     seniorities: BTreeMap<u64, Seniority>,
     queued_bytes: BTreeMap<u64, usize>,
@@ -75,6 +78,7 @@ impl ManualEdge {
         let inbox = shared.inboxes[0].clone();
         Self {
             uses_http1: false,
+            holds_turns: false,
             listing_publisher: ListingPublisher::new(relay, now),
             worker: Worker::new(0, shared, mailbox.clone(), now),
             sender: InboxSender { inbox, mailbox },
@@ -86,6 +90,7 @@ impl ManualEdge {
                 is_full: false,
                 turn_delay: None,
                 shed_connections: Vec::new(),
+                turn_requests: BTreeSet::new(),
                 seniorities: BTreeMap::new(),
                 queued_bytes: BTreeMap::new(),
                 open: BTreeMap::new(),
@@ -137,6 +142,7 @@ impl ManualEdge {
         while let Some(message) = (self.receive_message)() {
             self.worker.handle_message(message, &mut self.server);
         }
+        while !self.holds_turns && self.serve_turn() {}
         self.listing_publisher
             .get_deadline(BATCH_TIMEOUT)
             .into_iter()
@@ -171,6 +177,15 @@ impl ManualEdge {
         self.server.open.insert(id, ManualResponse::default());
         self.worker
             .handle_request(connection, &request, &mut self.server);
+        while !self.holds_turns && self.serve_turn() {}
+    }
+
+    /// Gives the lowest connection that has requested a turn that turn. Returns false if there is none.
+    pub fn serve_turn(&mut self) -> bool {
+        let connection = self.server.turn_requests.pop_first();
+        connection
+            .inspect(|&connection| self.worker.handle_turn(connection, &mut self.server))
+            .is_some()
     }
 
     pub fn close_connection(&mut self, connection: u64) {
@@ -196,6 +211,10 @@ impl Responder for ManualServer {
         response
             .map(|response| response.status = Some(head.status().as_u16()))
             .is_some()
+    }
+
+    fn request_turn(&mut self, connection: u64) {
+        self.turn_requests.insert(connection);
     }
 
     fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState {

@@ -18,7 +18,7 @@ use livetier_node::{read_text_file, settings::Networks};
 /// The largest number of keys in a key file. An invalid token costs one HMAC for each.
 const MAX_KEY_COUNT: usize = 4;
 const MIN_KEY_LENGTH: usize = 32;
-const MAX_TOKEN_LENGTH: usize = 512;
+pub(crate) const MAX_TOKEN_LENGTH: usize = 512;
 pub(crate) const MAX_UNRESTRICTED_TOKEN_LENGTH: usize = 128;
 const SIGNATURE_LENGTH: usize = 16;
 

@@ -57,6 +57,9 @@ pub trait Handler: 'static {
     /// [`Responder::set_timer`] has passed.
     fn handle_timer(&mut self, _responder: &mut dyn Responder) {}
 
+    /// Called in the turn of `connection` after [`Responder::request_turn`], before its write.
+    fn handle_turn(&mut self, _connection: u64, _responder: &mut dyn Responder) {}
+
     /// A request that the handler had not finished or reset was cancelled, or its connection
     /// closed. Answering a stale `id` is harmless, so a handler may ignore this call.
     fn handle_cancel(&mut self, _id: RequestId, _responder: &mut dyn Responder) {}
@@ -85,6 +88,10 @@ pub trait Responder {
     /// Sends the head of a streamed response. Returns false if `id` is stale or its response has
     /// started.
     fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool;
+
+    /// Schedules [`Handler::handle_turn`] as if this [`RequestId::connection`] had a response. The time of
+    /// that call counts as the connection's own, so build costly responses there.
+    fn request_turn(&mut self, connection: u64);
 
     /// Applies `rewrite` to the head that `id` will get, instead of any earlier one.
     fn rewrite_head(&mut self, _id: RequestId, _rewrite: &HeadRewrite) {}

@@ -38,6 +38,8 @@ pub struct Slot {
     pub id: u64,
     pub connection: Connection,
     pub info: ConnectionInfo,
+    /// See [`Responder::request_turn`].
+    pub has_turn_request: bool,
 }
 
 const INDEX_BITS: u32 = 24;
@@ -67,6 +69,7 @@ impl ConnectionTable {
             id,
             connection,
             info,
+            has_turn_request: false,
         };
         assert_eq!(self.slots.insert(slot), index);
         self.slot_prefetcher = SlabPrefetcher::new(&self.slots, index);
@@ -136,6 +139,14 @@ impl Responder for ConnectionTable {
     fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool {
         self.modify_exchange(id)
             .is_some_and(|exchange| exchange.start(head))
+    }
+
+    fn request_turn(&mut self, connection: u64) {
+        let index = connection as usize % MAX_SLOT_COUNT;
+        if let Some(slot) = (self.slots.get_mut(index)).filter(|slot| slot.id == connection) {
+            slot.has_turn_request = true;
+            self.scheduler.schedule_output(index, self.step_time);
+        }
     }
 
     fn rewrite_head(&mut self, id: RequestId, rewrite: &HeadRewrite) {

@@ -358,6 +358,10 @@ impl<H: Handler> Worker<H> {
         let slot = &self.table.slots[turn.index];
         let (connection_id, was_half_closed) = (slot.id, slot.connection.is_half_closed());
         let receive_result = self.receive_requests(turn.index, report);
+        if std::mem::take(&mut self.table.slots[turn.index].has_turn_request) {
+            self.handler.handle_turn(connection_id, &mut self.table);
+        }
+        let has_turn_request = self.table.slots[turn.index].has_turn_request;
 
         let kind = self.table.scheduler.get_write_kind(turn);
         let connection = &mut self.table.slots[turn.index].connection;
@@ -385,6 +389,7 @@ impl<H: Handler> Worker<H> {
         let is_bulk_turn = kind == TurnKind::Bulk;
         report.has_bulk_output |= has_more_output && is_bulk_turn;
         report.has_more_work = (has_more_output && !is_bulk_turn)
+            || has_turn_request
             || connection.has_unread_input()
             || (had_pipelined_input && connection.session.is_idle());
         receive_result?;

@@ -1,5 +1,7 @@
 //! The adaptation sets and representations of a period.
 
+use std::sync::Arc;
+
 use livetier_timeline::{Role, TrackDefinition, TrackKind, VideoRange};
 
 use super::{
@@ -10,9 +12,11 @@ use super::{
     template::write_segment_template,
     text::list_text_runs,
 };
-use crate::{StreamListing, format::XmlText, renditions::find_default_track};
+use crate::{StreamListing, document::Fragment, format::XmlText, renditions::find_default_track};
 
+/// The result is `fragments`, followed by `text`.
 pub(super) fn write_adaptation_sets(
+    fragments: &mut Vec<Arc<Fragment>>,
     text: &mut String,
     stream: &StreamListing,
     period: &Period,
@@ -42,7 +46,7 @@ pub(super) fn write_adaptation_sets(
         for run in set {
             write_representation_start(text, run.definition);
             write_inband_event_streams(text, &stream.definition.tracks[usize::from(run.id)]);
-            write_segment_template(text, stream, period, run, recovery);
+            write_segment_template(fragments, text, stream, period, run, recovery);
             text.push_str("   </Representation>\n");
         }
         text.push_str("  </AdaptationSet>\n");

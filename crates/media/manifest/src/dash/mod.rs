@@ -77,7 +77,7 @@ pub struct DashOptions<'a> {
 /// The periods of a DASH manifest, which all requests for one listing share.
 #[derive(Debug)]
 pub(crate) struct RenderedPeriods {
-    text: Arc<Fragment>,
+    fragments: Vec<Arc<Fragment>>,
     count: usize,
     /// The date of the oldest listed segment.
     first_date_us: Option<i64>,
@@ -122,11 +122,10 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         writer.write_locations(&mut root);
         writer.write_service_description(&mut root);
     }
-    Some(Document::from_fragments(vec![
-        Fragment::new_stored(root),
-        writer.periods.text.clone(),
-        Fragment::new_stored(writer.render_trailer()),
-    ]))
+    let mut fragments = vec![Fragment::new_stored(root)];
+    fragments.extend_from_slice(&writer.periods.fragments);
+    fragments.push(Fragment::new_stored(writer.render_trailer()));
+    Some(Document::from_fragments(fragments))
 }
 
 /// Counts the periods in the static manifest of `stream`. It has none before its end, or while its
@@ -153,7 +152,7 @@ fn render_periods(
     recovery: Recovery,
 ) -> Option<RenderedPeriods> {
     let periods = periods::find_periods(stream, presentation);
-    let mut text = String::new();
+    let (mut fragments, mut text) = (Vec::new(), String::new());
     if periods.is_empty() {
         let period = periods::find_expired_period(stream)?;
         write_period_start(&mut text, stream, &period, None);
@@ -162,7 +161,7 @@ fn render_periods(
             first_date_us: None,
             end_us: period.end_us(),
             common_end_us: period.end_us(),
-            text: Fragment::new(text + " </Period>\n"),
+            fragments: vec![Fragment::new(text + " </Period>\n")],
         });
     }
     let events = stream.list_dated_events(&Vec::from_iter(stream.definition.media_track_ids()));
@@ -174,9 +173,10 @@ fn render_periods(
             forecast::write_expiry_events(&mut text, period);
         }
         events::write_event_streams(&mut text, stream, &events, &periods, index);
-        adaptation::write_adaptation_sets(&mut text, stream, period, recovery);
+        adaptation::write_adaptation_sets(&mut fragments, &mut text, stream, period, recovery);
         text.push_str(" </Period>\n");
     }
+    fragments.push(Fragment::new(text));
     let last = periods.last()?;
     let first_entries =
         (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
@@ -185,7 +185,7 @@ fn render_periods(
         first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
         end_us: last.end_us(),
         common_end_us: last.get_common_end_us(),
-        text: Fragment::new(text),
+        fragments,
     })
 }
 

@@ -1,8 +1,12 @@
-use livetier_manifest::{Delivery, DurationRequest, MediaFile, Pathway, StreamListing};
+use livetier_manifest::{
+    Clip, ClipEnd, Delivery, DurationRequest, MediaFile, Pathway, StreamListing,
+};
 use proptest::{prelude::*, test_runner::RngSeed};
 
 use crate::{
-    dash_parser::{Period, Segment, parse_periods, render_manifest, render_with_duration},
+    dash_parser::{
+        Period, Segment, parse_periods, render_chunks, render_manifest, render_with_duration,
+    },
     fixture::Fixture,
 };
 
@@ -656,5 +660,37 @@ fn kind_that_returns_just_after_the_other_joins_its_period() {
             "{:?}",
             summarize_periods(&periods)
         );
+    }
+}
+
+#[test]
+fn clips_and_versions_share_the_text_of_long_timelines() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    let mut expected = Vec::new();
+    let mut chunk_lists = Vec::new();
+    for (end_msn, first_msn) in [(1700, 100), (1701, 300), (2049, 512)] {
+        for msn in 100 + expected.len() as u64..end_msn {
+            fixture.part_duration_us = 990_000 + 2000 * (msn as u32 % 3);
+            expected.push(Segment {
+                msn,
+                time_us: fixture.stream().tracks[0].end_us(),
+                duration_us: 2 * u64::from(fixture.part_duration_us),
+            });
+            fixture.publish_parts("v0", 2);
+        }
+        let end = ClipEnd::Open;
+        let listing = (fixture.extend_listing(0)).get_clip_listing(Clip { first_msn, end });
+        let periods = parse_periods(&listing, true).unwrap();
+        let segments = &periods[0].representations[0].segments;
+        assert!(*segments == expected[first_msn as usize - 100..]);
+        let delivery = Delivery::Direct {
+            base_url: String::new(),
+        };
+        chunk_lists.push(render_chunks(&listing, &delivery, true, DurationRequest::None).unwrap());
+    }
+    for chunks in &chunk_lists[1..] {
+        let shared = (chunks.iter().zip(&chunk_lists[0]))
+            .filter(|(chunk, first)| chunk.as_ptr() == first.as_ptr());
+        assert_eq!(shared.count(), 2);
     }
 }

@@ -43,6 +43,16 @@ pub fn render_with_duration(
     is_reload: bool,
     duration: DurationRequest,
 ) -> Option<String> {
+    let chunks = render_chunks(listing, delivery, is_reload, duration)?;
+    Some(String::from_utf8(chunks.concat()).unwrap())
+}
+
+pub fn render_chunks(
+    listing: &StreamListing,
+    delivery: &Delivery,
+    is_reload: bool,
+    duration: DurationRequest,
+) -> Option<Vec<bytes::Bytes>> {
     let options = DashOptions {
         delivery,
         time_url: "../final/time",
@@ -53,8 +63,7 @@ pub fn render_with_duration(
         clock_us: 0,
         reads_live_timeline: true,
     };
-    let chunks = render_dash_manifest(listing, options)?.to_chunks(Encoding::Identity);
-    Some(String::from_utf8(chunks.concat()).unwrap())
+    Some(render_dash_manifest(listing, options)?.to_chunks(Encoding::Identity))
 }
 
 /// Returns the periods of the manifest without steering.

@@ -1,16 +1,17 @@
 //! Finds the stream of an admitted request. A request for a stream or a track that this edge does
 //! not know waits for the read barrier, because it may have been created a moment ago.
 
-use std::{rc::Rc, task::Poll, time::Instant};
+use std::{rc::Rc, time::Instant};
 
-use livetier_http::{Method, Request, RequestId, Responder, UserAgent};
+use livetier_http::{Request, Responder};
 use livetier_manifest::{Encoding, MediaFile, MediaName, PlaylistRequest, RaisedLimits, TrackFile};
 use livetier_timeline::TrackId;
 
 use super::{
     Worker,
+    deferred::Hold,
     documents::{DocumentRequest, is_dash_reload},
-    tracks::{Target, TrackRequest, push_waiter, redirect_playlist},
+    tracks::{Target, TrackRequest, redirect_playlist},
     view::StreamView,
 };
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     refusal::Refusal,
     route::{DocumentKind, PlaylistQuery, Resource, Route, find_parameter, holds_while_stale},
     rules::{Confirmation, Directive},
+    token::MAX_TOKEN_LENGTH,
 };
 
 /// What a request's connection and arrival add to it.
@@ -35,88 +37,27 @@ pub struct RequestContext {
     pub is_thread_saturated: bool,
 }
 
-/// A copy of a request that could not be routed yet.
-pub struct DeferredRequest {
-    id: RequestId,
-    path: String,
-    query: String,
-    authority: String,
-    range: Option<String>,
-    accepts_gzip: bool,
-    accepts_brotli: bool,
-    user_agent: UserAgent,
-    context: RequestContext,
+/// What a request that is not answered waits for.
+#[derive(Clone, Copy)]
+pub enum Wait {
+    Probe,
+    Change(Hold),
+    Turn,
 }
 
-type Dispatch = Result<Poll<()>, Refusal>;
+type Dispatch = Result<Option<Wait>, Refusal>;
 
 impl Worker {
+    /// Returns `None` if the request is answered, or held by [`super::TrackService`].
     #[inline]
-    pub(super) fn dispatch_or_defer(
-        &mut self,
-        request: &Request,
-        route: &Route,
-        context: RequestContext,
-        responder: &mut dyn Responder,
-    ) {
-        if self
-            .dispatch_request(request, route, context, context.arrived_at, responder)
-            .is_ready()
-        {
-            return;
-        }
-        if !context.is_thread_saturated {
-            self.shared.relay.request_probe();
-        }
-        let deferred = DeferredRequest {
-            id: request.id,
-            path: request.path.to_owned(),
-            query: request.query.to_owned(),
-            authority: request.authority.to_owned(),
-            range: request.range.map(str::to_owned),
-            accepts_gzip: request.accepts_gzip,
-            accepts_brotli: request.accepts_brotli,
-            user_agent: request.user_agent,
-            context,
-        };
-        push_waiter(&mut self.deferred, deferred, |request| {
-            responder.is_open(request.id)
-        });
-    }
-
-    pub(super) fn retry_deferred(&mut self, now: Instant, responder: &mut dyn Responder) {
-        let mut requests = std::mem::take(&mut self.deferred);
-        requests.retain(|deferred| {
-            let request = Request {
-                id: deferred.id,
-                method: Method::Get,
-                path: &deferred.path,
-                query: &deferred.query,
-                authority: &deferred.authority,
-                range: deferred.range.as_deref(),
-                accepts_gzip: deferred.accepts_gzip,
-                accepts_brotli: deferred.accepts_brotli,
-                user_agent: deferred.user_agent,
-                cmcd_headers: "",
-                extra_headers: Default::default(),
-            };
-            Route::parse(request.path).is_some_and(|route| {
-                self.dispatch_request(&request, &route, deferred.context, now, responder)
-                    .is_pending()
-            })
-        });
-        self.deferred = requests;
-    }
-
-    #[inline]
-    fn dispatch_request(
+    pub(super) fn dispatch_request(
         &mut self,
         request: &Request,
         route: &Route,
         context: RequestContext,
         now: Instant,
         responder: &mut dyn Responder,
-    ) -> Poll<()> {
+    ) -> Option<Wait> {
         let result = match route.resource {
             Resource::Track {
                 epoch,
@@ -133,20 +74,24 @@ impl Worker {
                         && limits < stream.listing.raised_limits =>
                 {
                     redirect_playlist(stream, span, request.query, request.id, responder);
-                    Ok(Poll::Ready(()))
+                    Ok(None)
                 }
                 Some(stream) if let Some(track) = stream.find_track(track_name) => {
-                    parse_track_request(stream, track, (file, limits), request, context)
-                        .map(|request| {
+                    parse_track_request(stream, track, (file, limits), request, context).map(
+                        |request| {
                             stream.report_demand(&self.shared.relay, now);
                             if is_behind(stream, track, file) {
                                 responder.expect_request(request.id);
                             }
                             self.tracks.handle_request(stream, request, now, responder);
-                        })
-                        .map(Poll::Ready)
+                            None
+                        },
+                    )
                 }
-                Some(_) => self.refuse_after_barrier(context, now),
+                Some(stream) => {
+                    let deadline = context.arrived_at + stream.limits.hold_timeout;
+                    limit_hold(self.refuse_after_barrier(context, now), deadline, now)
+                }
                 None => self.wait_for_stream(route, context, now),
             },
             Resource::Document(kind) => {
@@ -155,7 +100,7 @@ impl Worker {
         };
         result.unwrap_or_else(|refusal| {
             self.refusals.send(refusal, request.id, responder);
-            Poll::Ready(())
+            None
         })
     }
 
@@ -174,25 +119,27 @@ impl Worker {
         stream.report_demand(&self.shared.relay, now);
         let timeline = self.tracks.confirmation;
         // These are rendered from the listings, so that of every track must be current.
-        let confirm = |select| match kind {
-            DocumentKind::Dash | DocumentKind::Multivariant(_) => {
-                stream.find_oldest_confirmation(timeline, now, select)
-            }
-            _ => timeline,
+        let (listing_confirmation, hold_confirmation) = match kind {
+            DocumentKind::Dash | DocumentKind::Multivariant(_) => (
+                stream.find_oldest_confirmation(timeline, now, |inputs| inputs.listing),
+                stream.find_hold_confirmation(timeline, now),
+            ),
+            _ => (timeline, timeline),
         };
-        let hold_confirmation = confirm(|inputs| inputs.get_hold_confirmation());
         // Even the name of an ended stream may belong to a new stream by now.
-        let is_current = confirm(|inputs| inputs.listing).is_after(context.arrived_at)
-            && !hold_confirmation.is_stale(now);
+        let is_current =
+            listing_confirmation.is_after(context.arrived_at) && !hold_confirmation.is_stale(now);
+        let deadline = context.arrived_at + stream.limits.hold_timeout;
         // An edge without a path still steers, and so sends its viewers away.
         if !is_current && kind != DocumentKind::Steering {
-            if holds_while_stale(request.query)
-                && !self.tracks.confirmation.is_closing
-                && now < context.arrived_at + stream.limits.hold_timeout
-            {
-                return Ok(Poll::Pending);
+            if holds_while_stale(request.query) && !timeline.is_closing && now < deadline {
+                return Ok(Some(Wait::Probe));
             }
-            return wait_for_probe(hold_confirmation, context, now);
+            return limit_hold(
+                wait_for_probe(hold_confirmation, context, now),
+                deadline,
+                now,
+            );
         }
         let document = DocumentRequest {
             stream: &stream.listing,
@@ -205,16 +152,23 @@ impl Worker {
                 .find_token(request.query)
                 .filter(|_| stream.is_protected),
         };
-        match document.create_response(kind)? {
-            Some(response) => {
-                response.send(request.id, responder);
-                Ok(Poll::Ready(()))
-            }
-            None if now < context.arrived_at + stream.limits.hold_timeout => {
-                wait_for_probe(timeline, context, now)
-            }
-            None => Err(Refusal::HoldTimeout),
+        if !self.tracks.has_turn && document.needs_turn(kind) {
+            return Ok(Some(Wait::Turn));
         }
+        if let Some(response) = document.create_response(kind)? {
+            response.send(request.id, responder);
+            return Ok(None);
+        }
+        let dash_deadline = context.arrived_at + document.get_dash_timeout();
+        let hold = Hold {
+            epoch: stream.listing.epoch,
+            listing_count: stream.listing_count,
+            deadline: match now < dash_deadline {
+                true => dash_deadline.min(deadline),
+                false => deadline,
+            },
+        };
+        limit_hold(Ok(Some(Wait::Change(hold))), deadline, now)
     }
 
     /// Handles a request for a stream that is not in the view.
@@ -224,7 +178,7 @@ impl Worker {
             return self.refuse_after_barrier(context, now);
         };
         loader.request_stream(epoch, self.tracks.confirmation, context.arrived_at, now)?;
-        Ok(Poll::Pending)
+        Ok(Some(Wait::Probe))
     }
 
     fn refuse_after_barrier(&self, context: RequestContext, now: Instant) -> Dispatch {
@@ -246,7 +200,14 @@ fn wait_for_probe(confirmation: Confirmation, context: RequestContext, now: Inst
     if confirmation.has_timed_out(context.arrived_at, now) {
         return Err(Refusal::Stale);
     }
-    Ok(Poll::Pending)
+    Ok(Some(Wait::Probe))
+}
+
+fn limit_hold(dispatch: Dispatch, deadline: Instant, now: Instant) -> Dispatch {
+    match dispatch {
+        Ok(Some(_)) if now >= deadline => Err(Refusal::HoldTimeout),
+        other => other,
+    }
 }
 
 #[inline]
@@ -318,7 +279,9 @@ fn parse_track_request(
         held_ms: 0,
         query_token: match target {
             Target::Playlist { .. } if stream.is_protected => {
-                find_parameter(request.query, "token").map(Rc::from)
+                find_parameter(request.query, "token")
+                    .filter(|token| token.len() <= MAX_TOKEN_LENGTH)
+                    .map(Rc::from)
             }
             _ => None,
         },

@@ -36,6 +36,22 @@ pub struct DocumentRequest<'a> {
 }
 
 impl DocumentRequest<'_> {
+    /// Whether [`Self::create_response`] would search the window for a time, or render a DASH manifest.
+    pub fn needs_turn(&self, kind: DocumentKind) -> bool {
+        let has_time_range = || matches!(parse_time_range(self.request.query), Ok(Some(_)));
+        match (kind, parse_span(get_parameters(self.request))) {
+            (DocumentKind::Time | DocumentKind::Steering, _) => false,
+            (DocumentKind::Multivariant(_), _) => has_time_range(),
+            (DocumentKind::Dash, Span::Clip(clip)) => !self.should_hold_dash(Some(clip)),
+            (DocumentKind::Dash, _) => has_time_range() || !self.should_hold_dash(None),
+        }
+    }
+
+    /// Returns the longest duration of a segment. See [`Self::should_hold_dash`].
+    pub fn get_dash_timeout(&self) -> Duration {
+        Duration::from_micros(self.stream.definition.max_segment_duration_us())
+    }
+
     /// Returns `None` if the request has to wait for the stream to change.
     pub fn create_response(&self, kind: DocumentKind) -> Result<Option<Response>, Refusal> {
         if kind == DocumentKind::Dash && self.stream.definition.segment_duration_us.is_none() {
@@ -55,6 +71,7 @@ impl DocumentRequest<'_> {
             },
         };
         match clip {
+            _ if kind == DocumentKind::Dash && self.should_hold_dash(clip) => Ok(None),
             Some(clip) if kind == DocumentKind::Dash => {
                 let stream = &self.stream.get_clip_listing(clip);
                 DocumentRequest { stream, ..*self }.render_response(kind, Some(clip))
@@ -68,9 +85,6 @@ impl DocumentRequest<'_> {
         kind: DocumentKind,
         clip: Option<Clip>,
     ) -> Result<Option<Response>, Refusal> {
-        if kind == DocumentKind::Dash && self.should_hold_dash() {
-            return Ok(None);
-        }
         if kind == DocumentKind::Dash
             && let Some(redirect) = self.redirect_ffmpeg()
         {
@@ -221,8 +235,8 @@ impl DocumentRequest<'_> {
     /// A first request waits for every track, and a reload for a newer manifest.
     /// After the longest duration of a segment, both get the manifest as it is, unless that is older
     /// than the player's.
-    fn should_hold_dash(&self) -> bool {
-        let timeout = Duration::from_micros(self.stream.definition.max_segment_duration_us());
+    fn should_hold_dash(&self, clip: Option<Clip>) -> bool {
+        let timeout = self.get_dash_timeout();
         let (player_version, version) = (
             self.parse_dash_version(),
             Some(get_dash_version(self.stream)),
@@ -232,8 +246,8 @@ impl DocumentRequest<'_> {
             .iter_media_tracks()
             .any(|(_, track)| !track.has_begun());
         let is_waiting = player_version == version || (player_version.is_none() && is_incomplete);
-        !self.stream.ended
-            && (player_version > version || (is_waiting && self.hold_duration < timeout))
+        (player_version > version || (is_waiting && self.hold_duration < timeout))
+            && !clip.map_or(self.stream.ended, |clip| self.stream.has_clip_ended(clip))
     }
 }
 

@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod assembly;
 mod completions;
+mod deferred;
 mod dispatch;
 mod documents;
 mod forwarding;
@@ -36,7 +37,8 @@ use tokio::sync::mpsc;
 pub use self::inbox::{Inbox, InboxSender, Message};
 use self::{
     access::{ACCESS_PREFIX, Authorizer, Grant},
-    dispatch::{DeferredRequest, RequestContext},
+    deferred::DeferredRequests,
+    dispatch::RequestContext,
     media::MediaStore,
     metering::{Meter, StreamCounters, StreamTotals},
     refusals::Refusals,
@@ -117,8 +119,8 @@ pub struct Worker {
     environment: Arc<Environment>,
     view: View,
     tracks: TrackService,
-    /// Requests for documents and for unknown streams, which wait for a probe.
-    deferred: Vec<DeferredRequest>,
+    /// Requests for documents and for unknown streams.
+    deferred: DeferredRequests,
     lingering_sessions: LingeringSessions,
     active_connections: ActiveConnections,
     report: WorkerReport,
@@ -162,7 +164,7 @@ impl Worker {
             environment,
             view: View::default(),
             tracks: TrackService::new(shared.relay.clone(), media, refusals.clone(), now),
-            deferred: Vec::new(),
+            deferred: DeferredRequests::default(),
             lingering_sessions: LingeringSessions::default(),
             active_connections: ActiveConnections::default(),
             report: WorkerReport::default(),
@@ -378,6 +380,10 @@ impl Handler for Worker {
         }
     }
 
+    fn handle_turn(&mut self, connection: u64, responder: &mut dyn Responder) {
+        self.render_documents(connection, responder);
+    }
+
     fn handle_timer(&mut self, responder: &mut dyn Responder) {
         let now = responder.now();
         self.detect_pause(now);
@@ -408,6 +414,7 @@ impl Handler for Worker {
         );
         self.tracks.handle_timeouts(&mut self.view, now, responder);
         self.retry_deferred(now, responder);
+        self.deferred.remove_cancelled(responder);
         self.stream_counters.flush_usage(&self.shared.stream_totals);
         *self.shared.reports[self.index].lock() = self.report;
     }

@@ -13,10 +13,11 @@ use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
 use super::{
+    deferred::TurnQueue,
     loader::StreamLoader,
     media::{MediaError, MediaStore},
     refusals::Refusals,
-    view::{StreamView, View},
+    view::{PlaylistError, StreamView, View},
 };
 use crate::{
     heads::Response,
@@ -66,8 +67,11 @@ pub struct TrackService {
     pub confirmation: Confirmation,
     pub media: MediaStore,
     pub loader: StreamLoader,
+    /// The server is serving the connection of the request that is being decided.
+    pub has_turn: bool,
     relay: Relay,
     refusals: Refusals,
+    turn_waiters: TurnQueue<(Epoch, TrackRequest)>,
     probe_waiters: Vec<(Epoch, TrackRequest)>,
 }
 
@@ -87,6 +91,8 @@ impl TrackService {
             loader: StreamLoader::new(relay.clone()),
             relay,
             refusals,
+            has_turn: false,
+            turn_waiters: TurnQueue::default(),
             probe_waiters: Vec::new(),
         }
     }
@@ -162,6 +168,19 @@ impl TrackService {
         }
     }
 
+    /// Answers the playlist requests that wait for the turn of `connection`, until `deadline`.
+    pub fn render_playlists(
+        &mut self,
+        view: &mut View,
+        connection: u64,
+        deadline: Instant,
+        responder: &mut dyn Responder,
+    ) {
+        while let Some(waiter) = (self.turn_waiters).pop_request(connection, deadline, responder) {
+            self.retry_request(view, waiter, responder.now(), responder);
+        }
+    }
+
     /// Refuses the requests that can be held no longer.
     pub fn handle_timeouts(
         &mut self,
@@ -170,6 +189,7 @@ impl TrackService {
         responder: &mut dyn Responder,
     ) {
         self.loader.handle_timer();
+        (self.turn_waiters).retain_requests(|(_, request)| responder.is_open(request.id));
         for stream in view.streams.values_mut() {
             for track in stream.listing.definition.track_ids() {
                 let is_stale = stream
@@ -220,7 +240,7 @@ impl TrackService {
         }
     }
 
-    /// Sends the response unless the returned decision is to wait.
+    /// Sends the response, now or in the turn of its connection, unless the returned decision is to wait.
     fn try_answer(
         &mut self,
         stream: &mut StreamView,
@@ -311,12 +331,23 @@ impl TrackService {
                 encoding,
                 directive,
                 ..
-            } => match stream.get_playlist(track, playlist, encoding, directive.is_some()) {
-                Some(response) => {
+            } => match stream.get_playlist(
+                track,
+                playlist,
+                encoding,
+                directive.is_some(),
+                self.has_turn,
+            ) {
+                Ok(response) => {
                     response.send(id, responder);
                     Decision::Serve
                 }
-                None => {
+                Err(PlaylistError::NeedsTurn) => {
+                    let waiter = (stream.listing.epoch, request.clone());
+                    self.turn_waiters.push_request(id, waiter, responder);
+                    Decision::Serve
+                }
+                Err(PlaylistError::NotListed) => {
                     self.loader.request_history(stream.listing.epoch, track);
                     stream
                         .get_decision_inputs(track, self.confirmation, arrived_at, now)

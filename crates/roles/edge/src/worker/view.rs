@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    collections::hash_map::Entry,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +10,7 @@ use std::{
 use foldhash::HashMap;
 use livetier_http::Round;
 use livetier_manifest::{
-    Encoding, Extent, MAX_CACHED_PLAYLISTS, MediaFile, PlaylistRequest, StreamListing,
+    Encoding, Extent, MAX_CACHED_PLAYLISTS, MediaFile, PlaylistRequest, Span, StreamListing,
 };
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
@@ -26,6 +27,15 @@ use crate::{
 const DEMAND_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The DASH clock runs on for this long after the newest part, or for two part targets if longer.
 const MIN_CLOCK_EXTRAPOLATION_US: u64 = 1_500_000;
+/// Further playlists of one listing are rendered in their connections' turns, as those of clips always are.
+const MAX_EAGER_PLAYLISTS: usize = 256;
+
+/// The reason for which a playlist is not returned now.
+pub enum PlaylistError {
+    /// The listing lacks the media or the history.
+    NotListed,
+    NeedsTurn,
+}
 
 /// All streams.
 #[derive(Default)]
@@ -36,6 +46,8 @@ pub struct View {
 
 pub struct StreamView {
     pub listing: Arc<StreamListing>,
+    /// Grows with each new `listing`.
+    pub listing_count: u64,
     pub limits: StreamLimits,
     pub is_protected: bool,
     pub is_superseded: bool,
@@ -91,6 +103,7 @@ impl View {
             .entry(listing.epoch)
             .or_insert_with(|| StreamView {
                 listing: listing.clone(),
+                listing_count: 0,
                 limits: StreamLimits::from(&*listing.definition),
                 is_protected,
                 is_superseded: update.is_superseded,
@@ -137,6 +150,7 @@ impl StreamView {
             (track.completions).record_progress(progress.incomplete_msn, &self.limits, now);
         }
         if is_new_listing {
+            self.listing_count += 1;
             self.playlists.clear();
         }
         min_spacing.map(|spacing| self.describe_round(spacing))
@@ -249,21 +263,27 @@ impl StreamView {
             })
     }
 
+    /// Returns the confirmation whose staleness ends the hold of a document that lists every track.
+    pub fn find_hold_confirmation(&self, timeline: Confirmation, now: Instant) -> Confirmation {
+        self.find_oldest_confirmation(timeline, now, |inputs| inputs.get_hold_confirmation())
+    }
+
     /// Returns the first segment that the delta for a request from `arrived_at` must list.
     #[inline]
     pub fn find_skip_end(&self, track: TrackId, arrived_at: Instant) -> u64 {
         (self.tracks[usize::from(track)].completions).find_skip_end(&self.limits, arrived_at)
     }
 
-    /// Returns `None` while the listing lacks the media or the history for the playlist.
+    /// `has_turn` says that the server is serving the request's connection.
     pub fn get_playlist(
         &mut self,
         track: TrackId,
         request: PlaylistRequest,
         encoding: Encoding,
         is_blocking: bool,
-    ) -> Option<&Response> {
-        let extent = self.listing.find_extent(track, request)?;
+        has_turn: bool,
+    ) -> Result<&Response, PlaylistError> {
+        let extent = (self.listing.find_extent(track, request)).ok_or(PlaylistError::NotListed)?;
         // Brotli gains nothing on a short playlist, and costs more time than gzip.
         let encoding = match encoding {
             Encoding::Brotli if !self.listing.is_long_playlist(extent) => Encoding::Gzip,
@@ -276,10 +296,16 @@ impl StreamView {
         if self.playlists.len() == MAX_CACHED_PLAYLISTS {
             self.playlists.clear();
         }
-        let entry = self.playlists.entry((extent, encoding, caching));
-        Some(entry.or_insert_with(|| {
-            let document = self.listing.get_playlist(extent);
-            Response::from_document(&document, PLAYLIST_TYPE, encoding, caching)
-        }))
+        let is_eager =
+            self.playlists.len() < MAX_EAGER_PLAYLISTS && !matches!(extent.span, Span::Clip(_));
+        match self.playlists.entry((extent, encoding, caching)) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(_) if !is_eager && !has_turn => Err(PlaylistError::NeedsTurn),
+            Entry::Vacant(entry) => {
+                let document = self.listing.get_playlist(extent);
+                let response = Response::from_document(&document, PLAYLIST_TYPE, encoding, caching);
+                Ok(entry.insert(response))
+            }
+        }
     }
 }

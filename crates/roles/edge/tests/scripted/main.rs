@@ -21,6 +21,7 @@ mod clips;
 mod dash;
 mod fills;
 mod fixture;
+mod held_documents;
 mod incarnations;
 mod media;
 mod metrics;

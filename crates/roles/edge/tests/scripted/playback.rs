@@ -27,21 +27,25 @@ impl Playback {
     }
 
     pub async fn start_with_definition(uses_http1: bool, definition: StreamDefinition) -> Self {
+        let mut playback = Self::start_without_media(definition);
+        playback.edge.uses_http1 = uses_http1;
+        playback.publish_segments(20).await;
+        playback
+    }
+
+    pub fn start_without_media(definition: StreamDefinition) -> Self {
         let upstream = ScriptedUpstream::new();
         let epoch = upstream.create_stream(STREAM, definition);
         let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
         let (relay, events) = Relay::start(options);
-        let mut edge = ManualEdge::new(relay.clone(), read_clock());
-        edge.uses_http1 = uses_http1;
-        let mut playback = Self {
+        let edge = ManualEdge::new(relay.clone(), read_clock());
+        Self {
             upstream,
             relay,
             edge,
             events,
             epoch,
-        };
-        playback.publish_segments(20).await;
-        playback
+        }
     }
 
     /// Continues with a cold edge, which has seen no request.

@@ -68,6 +68,7 @@ impl TestServer {
             unsent_ranges: HashMap::new(),
             counters: handler_counters.clone(),
             is_revoked: Arc::default(),
+            turn_waiter: None,
         };
         Self {
             has_resetting_clients: false,
@@ -134,6 +135,8 @@ struct TestHandler {
     unsent_ranges: HashMap<RequestId, Range<usize>>,
     counters: Arc<Counters>,
     is_revoked: Arc<AtomicBool>,
+    /// With the number of turns that it still needs.
+    turn_waiter: Option<(RequestId, usize)>,
 }
 
 impl Handler for TestHandler {
@@ -178,6 +181,10 @@ impl Handler for TestHandler {
                 self.is_revoked.store(true, Ordering::Relaxed);
                 responder.set_timer(responder.now());
                 self.held_requests.push(id);
+            }
+            "/after-two-turns" => {
+                self.turn_waiter = Some((id, 2));
+                responder.request_turn(id.connection);
             }
             "/reset" => {
                 responder.start_response(id, &build_head(None));
@@ -251,6 +258,16 @@ impl Handler for TestHandler {
         for id in self.held_requests.drain(..) {
             if !responder.respond(id, &head, &[self.pattern.slice(0..length)]) {
                 responder.reset_response(id);
+            }
+        }
+    }
+
+    fn handle_turn(&mut self, connection: u64, responder: &mut dyn Responder) {
+        match self.turn_waiter.take().unwrap() {
+            (id, 1) => send_text(id, "rendered".into(), responder),
+            (id, turn_count) => {
+                self.turn_waiter = Some((id, turn_count - 1));
+                responder.request_turn(connection);
             }
         }
     }

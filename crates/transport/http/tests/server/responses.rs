@@ -231,3 +231,15 @@ async fn window_updates_of_an_established_client_are_served() {
         assert!(received.expect("the body stalled for 60 s") == PATTERN[..12000]);
     }
 }
+
+#[tokio::test]
+async fn handler_can_request_a_further_turn_within_a_turn() {
+    let server = TestServer::start();
+    for protocol in PROTOCOLS {
+        let mut client = Client::connect(&server, protocol).await;
+        assert_eq!(
+            client.fetch_body("/after-two-turns").await.unwrap(),
+            "rendered"
+        );
+    }
+}
