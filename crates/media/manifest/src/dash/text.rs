@@ -31,7 +31,11 @@ pub(super) fn list_text_runs<'a>(
             false if stream.ended => return None,
             false => leading.listing.last_position()?.msn,
         };
-        let msns = leading.msns.start.max(first_msn)..leading.msns.end;
+        // The text of a stream that ended under the rules of version 3 can lack the last segment.
+        let end_msn = (listing.next_position())
+            .filter(|_| stream.has_track_ended(id))
+            .map_or(leading.msns.end, |next| next.msn.min(leading.msns.end));
+        let msns = leading.msns.start.max(first_msn)..end_msn;
         (!msns.is_empty()).then(|| TrackRun {
             id,
             definition: stream.find_description(id, period.first.msn.max(first_msn)),

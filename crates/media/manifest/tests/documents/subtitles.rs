@@ -1,10 +1,12 @@
 //! Text tracks and labels in both formats.
 
 use livetier_manifest::{Delivery, Pathway, Span, StreamListing, render_multivariant_playlist};
+use livetier_sequencer::{Command, RuleVersion, Sequencer};
+use livetier_timeline::Epoch;
 use serde_json::{Value, json};
 
 use crate::{
-    dash_parser::render_manifest,
+    dash_parser::{parse_periods, render_manifest},
     fixture::{Fixture, render_playlist},
 };
 
@@ -157,4 +159,28 @@ fn each_live_period_has_a_reference_time_at_its_start() {
             r#"<Resync type="0" dT="1000000"/>"#,
         ],
     );
+}
+
+#[test]
+fn manifest_of_an_ended_stream_lists_only_text_segments_that_exist() {
+    for (rule_version, last_msn) in [(RuleVersion::V3, 101), (RuleVersion::V4, 102)] {
+        let fields = [describe_text("wvtt", json!({}))];
+        let mut fixture = Fixture::with_track_fields(&["t0", "v0"], 60, &fields);
+        let definition = (*fixture.stream().definition).clone();
+        fixture.sequencer = Sequencer::with_rule_version(rule_version);
+        fixture.apply_command(Command::CreateStream {
+            stream: "final".into(),
+            definition,
+            epoch: Epoch(1),
+        });
+        fixture.put_init("v0", "first");
+        fixture.publish_segments(&["v0"], 2);
+        fixture.part_duration_us = 100_000;
+        fixture.publish_parts("v0", 1);
+        fixture.end_stream();
+        let periods = parse_periods(&fixture.extend_listing(0), false).unwrap();
+        let mut representations = periods[0].representations.iter();
+        let text = representations.find(|text| text.id == "t0").unwrap();
+        assert_eq!(text.segments.last().unwrap().msn, last_msn);
+    }
 }

@@ -50,11 +50,10 @@ impl Follower<'_, '_> {
     /// Publishes the segments before `end_msn`. Without `time`, nothing waits.
     /// Returns whether the track has reached that segment, or the end of the video.
     pub fn publish_parts(&mut self, end_msn: u64, time: Option<LogTime>) -> bool {
-        let max_part_count =
-            match self.is_last_command && self.editor.rule_version >= RuleVersion::V4 {
-                true => usize::MAX,
-                false => MAX_PARTS_PER_COMMAND,
-            };
+        let max_part_count = match self.completes_track() {
+            true => usize::MAX,
+            false => MAX_PARTS_PER_COMMAND,
+        };
         for _ in 0..max_part_count {
             match self.find_next_step(end_msn) {
                 None => return true,
@@ -79,6 +78,11 @@ impl Follower<'_, '_> {
         false
     }
 
+    /// Whether the track gets all segments of the media now, the open one included.
+    fn completes_track(&self) -> bool {
+        self.is_last_command && self.editor.rule_version >= RuleVersion::V4
+    }
+
     fn find_next_step(&self, end_msn: u64) -> Option<Step> {
         let (stream, track) = (self.editor.stream(), self.editor.get_track(self.track));
         let msn = (track.next_position().map(|next| next.msn)).or_else(|| self.find_first_msn())?;
@@ -90,7 +94,11 @@ impl Follower<'_, '_> {
                 MAX_AUDIO_LEAD_US
                     + MAX_AUDIO_LEAD_TARGETS * stream.definition.target_duration_us() as i64
             });
-        let reference = match find_reference(stream, msn, max_lead_us).filter(|_| msn < end_msn) {
+        let select_reference = |msn| {
+            let (segment, is_decided) = find_candidate(stream, msn, max_lead_us)?;
+            (is_decided || self.completes_track()).then_some(segment)
+        };
+        let reference = match select_reference(msn).filter(|_| msn < end_msn) {
             Some(reference) => reference,
             // Only a full disk makes the video's open segment expire.
             None if open.is_some() && Some(msn) < find_oldest_msn(stream) => {
@@ -110,13 +118,14 @@ impl Follower<'_, '_> {
             return reference.closed.then_some(Step::Close);
         }
         // The parts of the renditions end at slightly different times.
-        let fills_part =
-            |segment: &Segment, duration_us: i64| segment.closed || 2 * duration_us >= target_us;
+        let fills_part = |segment: &Segment, duration_us: i64| {
+            segment.closed || 2 * duration_us >= target_us || self.completes_track()
+        };
         if !fills_part(reference, remaining_us) {
             return None;
         }
         let has_next_segment = reference.closed
-            && find_reference(stream, msn + 1, max_lead_us)
+            && select_reference(msn + 1)
                 .is_some_and(|next| fills_part(next, next.duration_us.into()));
         let part_count = (remaining_us + target_us - 1) / target_us;
         let segment = get_segment_times(header);
@@ -218,6 +227,12 @@ pub(super) fn find_reference(
     msn: u64,
     max_lead_us: Option<i64>,
 ) -> Option<&Segment> {
+    let (segment, is_decided) = find_candidate(stream, msn, max_lead_us)?;
+    is_decided.then_some(segment)
+}
+
+/// Returns the best segment so far for [`find_reference`], and whether the video can no longer replace it.
+fn find_candidate(stream: &Stream, msn: u64, max_lead_us: Option<i64>) -> Option<(&Segment, bool)> {
     let (mut best, mut awaits_video, mut later_date_us) = (None, false, None);
     for (track, definition) in stream.tracks.iter().zip(&stream.definition.tracks) {
         let is_video = match definition.kind {
@@ -252,7 +267,10 @@ pub(super) fn find_reference(
     let has_later_segment = later_date_us.is_some_and(|date_us| {
         max_lead_us.is_none_or(|lead_us| date_us >= segment.header.date_us + lead_us)
     });
-    ((has_media && is_video) || !awaits_video || has_later_segment).then_some(segment)
+    Some((
+        segment,
+        (has_media && is_video) || !awaits_video || has_later_segment,
+    ))
 }
 
 fn find_newest_reference(stream: &Stream, max_lead_us: Option<i64>) -> Option<&Segment> {

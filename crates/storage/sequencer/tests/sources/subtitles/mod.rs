@@ -347,6 +347,24 @@ fn end_publishes_the_text_that_waits() {
 }
 
 #[test]
+fn end_completes_the_text_of_the_last_segment() {
+    // The last segment is shorter than half a part, or has only audio.
+    for (duration_ms, video_end_us) in [(8100, 9 * SECOND), (8500, 8 * SECOND)] {
+        let encoder = create_encoder("A", "g1", 0..duration_ms)
+            .edit_tracks("", |track| track.fragment_us = 100_000)
+            .edit_tracks("v", |track| track.holes.push(video_end_us..10 * SECOND));
+        let cue = create_cue("A", 0, (8000, 8100, "last"));
+        let mut fixture = run_with_text(Fixture::new(&[encoder]), vec![cue], 9);
+        fixture.apply_request(Command::EndStream {
+            stream: STREAM.into(),
+        });
+        let [text, audio] = ["text", "a0"].map(|name| fixture.get_track(name).next_position());
+        assert_eq!(text, audio);
+        assert_eq!(describe_cues(&fixture), "last@80-81");
+    }
+}
+
+#[test]
 fn unusable_upload_is_refused_with_its_cause() {
     let uploads = vec![create_cue("A", 0, (0, 100, "first"))];
     let mut fixture = run_with_text(
