@@ -49,6 +49,7 @@ struct ManualServer {
     turn_delay: Option<Duration>,
     shed_connections: Vec<u64>,
     turn_requests: BTreeSet<u64>,
+    http10_connections: BTreeSet<u64>,
     /// By connection.
     seniorities: BTreeMap<u64, Seniority>,
     queued_bytes: BTreeMap<u64, usize>,
@@ -91,6 +92,7 @@ impl ManualEdge {
                 turn_delay: None,
                 shed_connections: Vec::new(),
                 turn_requests: BTreeSet::new(),
+                http10_connections: BTreeSet::new(),
                 seniorities: BTreeMap::new(),
                 queued_bytes: BTreeMap::new(),
                 open: BTreeMap::new(),
@@ -118,6 +120,11 @@ impl ManualEdge {
     pub fn shed_connection(&mut self, connection: u64) {
         self.server.shed_connections.push(connection);
         self.server.seniorities.remove(&connection);
+    }
+
+    /// Makes `connection` withhold the heads of its streamed responses.
+    pub fn use_http10(&mut self, connection: u64) {
+        self.server.http10_connections.insert(connection);
     }
 
     /// Sets the unsent bytes of `connection`.
@@ -239,6 +246,10 @@ impl Responder for ManualServer {
 
     fn is_open(&self, id: RequestId) -> bool {
         self.open.contains_key(&id)
+    }
+
+    fn is_head_withheld(&self, id: RequestId) -> bool {
+        self.http10_connections.contains(&id.connection)
     }
 
     fn has_request(&self, connection: u64) -> bool {

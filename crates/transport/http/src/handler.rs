@@ -113,6 +113,10 @@ pub trait Responder {
     /// Whether `id` still waits for the handler to start, continue or finish its response.
     fn is_open(&self, id: RequestId) -> bool;
 
+    /// Whether `id` has started without a length for an HTTP/1.0 client, which gets nothing until it is
+    /// finished. A reset then causes 503.
+    fn is_head_withheld(&self, id: RequestId) -> bool;
+
     /// Whether the connection with this [`RequestId::connection`] has a request that is not fully answered.
     fn has_request(&self, connection: u64) -> bool;
 

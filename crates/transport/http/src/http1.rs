@@ -109,6 +109,11 @@ impl Session {
             .then_some(self.stream)
     }
 
+    /// See [`crate::Responder::is_head_withheld`].
+    pub fn is_head_withheld(&self) -> bool {
+        self.is_http10 && (self.exchange.iter()).any(Exchange::has_unsent_head_without_length)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.exchange.is_none()
     }

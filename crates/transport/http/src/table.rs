@@ -188,6 +188,12 @@ impl Responder for ConnectionTable {
             .is_some_and(Exchange::is_open)
     }
 
+    fn is_head_withheld(&self, id: RequestId) -> bool {
+        self.is_open(id)
+            && matches!(&self.slots[to_slot_index(id)].connection.session,
+                Session::Http1(session) if session.is_head_withheld())
+    }
+
     fn has_request(&self, connection: u64) -> bool {
         let slot = self.slots.get(to_slot_index(RequestId {
             connection,

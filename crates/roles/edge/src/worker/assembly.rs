@@ -28,6 +28,8 @@ pub struct Assembly {
     full_head: ResponseHead,
     /// Absent while the segment can grow.
     length: Option<u64>,
+    /// Present if the assembly ends here, and has only the parts that a range selects.
+    selection_end: Option<u64>,
     chunks: Vec<Chunk>,
     received_length: u64,
     /// The total length of the parts whose checksums have matched.
@@ -74,6 +76,7 @@ impl Assembly {
             headers,
             full_head: headers.create_full_head(None),
             length: None,
+            selection_end: None,
             chunks: Vec::new(),
             received_length: 0,
             verified_length: 0,
@@ -101,7 +104,13 @@ impl Assembly {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.length == Some(self.verified_length)
+        self.selection_end.or(self.length) == Some(self.verified_length)
+    }
+
+    /// Makes the empty assembly hold only `bytes` of the file. Its readers' ranges must lie within them.
+    pub fn select_bytes(&mut self, bytes: Range<u64>) {
+        (self.received_length, self.verified_length) = (bytes.start, bytes.start);
+        self.selection_end = Some(bytes.end);
     }
 
     pub fn has_revoked_chunk(&self) -> bool {
@@ -237,6 +246,10 @@ impl Assembly {
                     self.refusals
                         .send(Refusal::HoldTimeout, reader.id, responder);
                 }
+            } else if now >= reader.arrived_at + self.hold_timeout
+                && responder.is_head_withheld(reader.id)
+            {
+                responder.reset_response(reader.id);
             }
             responder.is_open(reader.id)
         });

@@ -44,6 +44,15 @@ pub struct MediaKey {
     epoch: Epoch,
     track: TrackId,
     name: MediaName,
+    /// Absent for the whole file.
+    selection: Option<Selection>,
+}
+
+/// The parts of a closed segment that overlap a byte range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Selection {
+    first_part: u32,
+    part_count: u32,
 }
 
 /// The reason for which a file is not served now.
@@ -79,6 +88,8 @@ enum Layout {
     Parts {
         indices: Range<u64>,
         length: Option<u64>,
+        /// The position of the parts in the file, unless they are all of it.
+        selected_bytes: Option<Range<u64>>,
         priority: Priority,
     },
 }
@@ -110,11 +121,17 @@ impl MediaStore {
         range: Option<ByteRange>,
         responder: &mut dyn Responder,
     ) -> Result<(), MediaError> {
-        let key = MediaKey {
+        let mut key = MediaKey {
             epoch: stream.listing.epoch,
             track: request.track,
             name,
+            selection: None,
         };
+        if let Some(range) = range
+            && !(self.assemblies.get(&key)).is_some_and(|file| file.is_live || file.is_complete())
+        {
+            key.selection = self.find_selection(stream, key, range);
+        }
         if let Some(assembly) = self.assemblies.get_mut(&key) {
             assembly.add_reader(request, range, responder);
             return Ok(());
@@ -233,6 +250,38 @@ impl MediaStore {
         Ok(self.assemblies.entry(key).or_insert(assembly))
     }
 
+    /// Returns `None` unless `range` leaves out a part of a closed segment.
+    fn find_selection(
+        &self,
+        stream: &StreamView,
+        key: MediaKey,
+        range: ByteRange,
+    ) -> Option<Selection> {
+        let MediaFile::Segment(msn) = key.name.file else {
+            return None;
+        };
+        if stream.listing.definition.is_text(key.track)
+            || !stream.has_published(key.track, key.name.file)
+        {
+            return None;
+        }
+        self.relay.read_timeline(|_, timeline| {
+            let segment = timeline.get_track(key.epoch, key.track)?.get_segment(msn)?;
+            let bytes = range.resolve(segment.length()).unwrap_or_default();
+            let (mut first_part, mut part_count, mut offset) = (0, 0, 0);
+            for part in &segment.parts {
+                let start = offset;
+                offset += u64::from(part.length);
+                first_part += u32::from(offset <= bytes.start);
+                part_count += u32::from(offset > bytes.start && start < bytes.end);
+            }
+            ((part_count as usize) < segment.parts.len()).then_some(Selection {
+                first_part,
+                part_count,
+            })
+        })?
+    }
+
     fn read_layout(&self, stream: &StreamView, key: MediaKey) -> Result<Layout, MediaError> {
         let part_end = stream.tracks[usize::from(key.track)]
             .progress
@@ -262,7 +311,7 @@ impl MediaStore {
                 Some(format) => {
                     render_file(track, format, key.name, part_end).map(Layout::Rendered)
                 }
-                None => find_layout(track, definition, key.name.file, part_end),
+                None => find_layout(track, definition, key, part_end),
             }
         });
         layout.unwrap_or(Err(MediaError::NotLoaded))
@@ -294,9 +343,10 @@ impl Wake for FillWaker {
 fn find_layout(
     track: &Track,
     definition: &StreamDefinition,
-    file: MediaFile,
+    key: MediaKey,
     part_end: u64,
 ) -> Result<Layout, MediaError> {
+    let (file, mut selected_bytes) = (key.name.file, None);
     let (msn, indices, length) = match file {
         MediaFile::Init(id) => {
             return track
@@ -313,6 +363,16 @@ fn find_layout(
             PartLookup::Future | PartLookup::NotLoaded => return Err(MediaError::NotLoaded),
         },
         MediaFile::Segment(msn) => match track.get_segment(msn) {
+            Some(segment) if let Some(selection) = key.selection => {
+                let (first, count) = (selection.first_part as usize, selection.part_count as usize);
+                let count_bytes = |part_count| {
+                    let parts = segment.parts.iter().take(part_count);
+                    parts.map(|part| u64::from(part.length)).sum()
+                };
+                selected_bytes = Some(count_bytes(first)..count_bytes(first + count));
+                let start = segment.first_part_index + first as u64;
+                (msn, start..start + count as u64, Some(segment.length()))
+            }
             Some(segment) if !segment.is_gap() => {
                 let Range { start, end } = segment.part_indices();
                 (
@@ -341,6 +401,7 @@ fn find_layout(
     Ok(Layout::Parts {
         indices,
         length,
+        selected_bytes,
         priority,
     })
 }
@@ -361,8 +422,12 @@ fn apply_layout(
         Layout::Parts {
             indices,
             length,
+            selected_bytes,
             priority,
         } => {
+            if let Some(bytes) = selected_bytes {
+                assembly.select_bytes(bytes);
+            }
             let first_index = indices.start + assembly.part_count() as u64;
             let fills = relay.get_parts(
                 key.to_part_key(first_index),

@@ -18,6 +18,7 @@ test_both_versions!(
     rewind_misses_beyond_the_limit_wait_for_their_turn,
     reader_that_stops_reading_harms_nobody,
     range_of_a_slow_part_starts_before_the_part_is_verified,
+    range_fetches_only_the_parts_that_it_overlaps,
     cut_body_never_ends_cleanly_and_is_not_cached,
     corrupted_body_never_ends_cleanly_and_is_not_cached,
     slow_live_part_streams_to_its_hint_but_is_listed_only_when_complete,
@@ -150,6 +151,39 @@ async fn range_of_a_slow_part_starts_before_the_part_is_verified(version: Versio
     body.send_rest();
     for (response, range) in responses {
         assert_eq!(response.bytes().await.unwrap(), create_part(0).slice(range));
+    }
+}
+
+async fn range_fetches_only_the_parts_that_it_overlaps(version: Version) {
+    let edge = TestEdge::start(version, HISTORY_PART_COUNT).await;
+    let length = 6 * PART_LENGTH;
+    for (msn, bytes, parts) in [
+        (0, length - 1..length, 5..6),
+        (1, PART_LENGTH..3 * PART_LENGTH, 1..3),
+        (2, PART_LENGTH - 1..PART_LENGTH + 1, 0..2),
+        (3, 1..length - 1, 0..6),
+        (4, length..length + 1, 0..0),
+    ] {
+        let header = format!("bytes={}-{}", bytes.start, bytes.end - 1);
+        let request = edge.build_request(&format!("s{msn}.m4s"));
+        let response = send_request(request.header("range", &header)).await;
+        if parts.is_empty() {
+            assert_eq!(response.status(), 416);
+        } else {
+            let content_range = format!("{}/{length}", header.replace('=', " "));
+            assert_eq!(response.headers()["content-range"], content_range);
+            let expected = join_parts(6 * msn..6 * msn + 6).slice(bytes);
+            assert!(response.bytes().await.unwrap() == expected, "{header}");
+        }
+        let is_fetched = |part: &u64| {
+            edge.upstream
+                .count_fetches(edge.get_part_key(6 * msn + part))
+                > 0
+        };
+        assert_eq!(
+            Vec::from_iter((0..6).filter(is_fetched)),
+            Vec::from_iter(parts)
+        );
     }
 }
 

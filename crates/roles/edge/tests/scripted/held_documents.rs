@@ -123,3 +123,28 @@ async fn election_holds_no_request_beyond_three_target_durations() {
         assert_eq!(take_statuses(&mut playback), vec![(0, 503); expected_count]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn growing_segment_is_not_withheld_from_http10_beyond_three_target_durations() {
+    let mut playback = Playback::start(true).await;
+    playback.edge.use_http10(0);
+    let (file, start) = (format!("{}/v0/s22.m4s", playback.epoch), read_clock());
+    send_request(&mut playback, 0, 1, &file);
+    send_request(&mut playback, 1, 1, &file);
+    for part_count in [0, 0, 0, 0, 13, 1, 1, 1, 1, 1] {
+        for _ in 0..part_count {
+            (playback.upstream).publish_next_part(STREAM, "v0", "part".into());
+        }
+        for _ in 0..16 {
+            playback.advance_time(50).await;
+            if let Some((id, response)) = playback.edge.poll_response() {
+                let hold_ms = (read_clock() - start).as_millis();
+                match id.connection {
+                    0 => assert!(response.status.is_none() && (6000..6500).contains(&hold_ms)),
+                    _ => return assert_eq!(response.body, "part".repeat(6).as_bytes()),
+                }
+            }
+        }
+    }
+    panic!("the HTTP/1.1 response has not ended");
+}
