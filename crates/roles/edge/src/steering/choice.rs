@@ -23,14 +23,15 @@ pub struct Choice<'a> {
 
 impl<'a> Choice<'a> {
     pub fn create(provider: &'a Provider, viewer: u64) -> Self {
-        let host = select_host(provider.hosts.iter(), viewer).expect("a provider has a host");
+        let host =
+            select_host(provider, provider.hosts.iter(), viewer).expect("a provider has a host");
         let other_hosts = provider.hosts.iter().filter(|other| {
             other.name != host.name && other.health.availability < Availability::Down
         });
         Self {
             provider,
             base_host_name: Some(&host.name),
-            spare_host_name: select_host(other_hosts, viewer).map(|host| &*host.name),
+            spare_host_name: select_host(provider, other_hosts, viewer).map(|host| &*host.name),
             host,
             active_host: None,
         }
@@ -59,7 +60,7 @@ impl<'a> Choice<'a> {
         // Only the last alternative takes time in proportion to the provider's hosts.
         let host = active
             .or_else(|| listed_hosts.find(|host| host.health.availability <= best_availability))
-            .or_else(|| select_host(provider.hosts.iter(), viewer));
+            .or_else(|| select_host(provider, provider.hosts.iter(), viewer));
         Self {
             provider,
             base_host_name,
@@ -114,11 +115,15 @@ impl<'a> Choice<'a> {
 }
 
 /// Selects one of the most available hosts, with a preference for the least utilized.
-fn select_host<'a>(hosts: impl Iterator<Item = &'a Host>, viewer: u64) -> Option<&'a Host> {
+fn select_host<'a>(
+    provider: &Provider,
+    hosts: impl Iterator<Item = &'a Host>,
+    viewer: u64,
+) -> Option<&'a Host> {
     hosts.min_by_key(|host| {
         (
             host.health.availability,
-            compute_score(&host.name, host.health.compute_weight(), viewer),
+            compute_score(&host.name, provider.compute_weight(host), viewer),
         )
     })
 }

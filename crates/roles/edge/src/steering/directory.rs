@@ -19,6 +19,11 @@ const MIN_PROBING_STEERING_RATE: f64 = 20.0;
 const MAX_IMBALANCE: f64 = 1.25;
 /// Smaller audiences differ by [`MAX_IMBALANCE`] by chance.
 const MIN_IMBALANCED_VIEWER_COUNT: f64 = 200.0;
+/// At a low load, idle time hardly differs between edges. So the weight of one with less than its share of
+/// the viewers is multiplied by this power of the ratio. See `journal/bugs/ev2-late-edges-stay-empty.md`.
+const DEFICIT_EXPONENT: i32 = 6;
+/// The limit of that factor. An edge may lack viewers because some cannot reach it.
+const MAX_DEFICIT_FACTOR: f64 = 4.0;
 
 /// All providers, ordered by name.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +31,8 @@ pub struct Directory {
     pub providers: Vec<Provider>,
     /// A provider has no edge in this region, so the reports of other regions are needed.
     pub has_remote_provider: bool,
+    /// See [`Roster::awaits_members`].
+    awaits_members: bool,
     /// The silent hosts to which viewers would be sent. See [`super::Reachability`].
     probed_hosts: Vec<Host>,
     /// The steering requests per second of the whole region.
@@ -39,6 +46,8 @@ pub struct Provider {
     pub share: u32,
     /// The combined health of `hosts`.
     pub health: Health,
+    /// The viewers of those that accept further ones.
+    accepted_count: u32,
     /// Ordered by name, and never empty.
     pub hosts: Vec<Host>,
 }
@@ -83,6 +92,11 @@ impl Directory {
             }
             let hosts: Vec<_> = edges.iter().map(|edge| create_host(edge, policy)).collect();
             let health = Health::merge(hosts.iter().map(|host| host.health));
+            let accepted_count = (hosts.iter())
+                .filter(|host| host.health.availability == Availability::Accepting)
+                .fold(0, |count, host| {
+                    host.health.viewer_count.saturating_add(count)
+                });
             let hosts = match roster.config.edge.provider_urls.get(name) {
                 Some(url) => vec![Host {
                     // Another address has another name, so that present viewers get a clone.
@@ -98,10 +112,23 @@ impl Directory {
                 name: name.to_owned(),
                 share,
                 health,
+                accepted_count,
                 hosts,
             }
         });
-        Self::from_providers(providers.collect(), roster.has_remote_provider())
+        Self::from_providers(providers.collect(), roster)
+    }
+
+    /// Whether one of `ids`, as `PROVIDER.HOST` or `PROVIDER`, may be a pool's member that is not known yet.
+    pub fn awaits_host<'a>(&self, mut ids: impl Iterator<Item = &'a str>) -> bool {
+        let is_known = |id: &str| {
+            self.providers.iter().any(|provider| {
+                let suffix = id.strip_prefix(&provider.name);
+                let name = suffix.and_then(|suffix| suffix.strip_prefix('.'));
+                suffix == Some("") || name.is_some_and(|name| provider.find_host(name).is_some())
+            })
+        };
+        self.awaits_members && !ids.all(is_known)
     }
 
     /// Whether a host other than `edge` accepts viewers.
@@ -133,7 +160,7 @@ impl Directory {
         self.probed_hosts.get(index as usize)
     }
 
-    fn from_providers(providers: Vec<Provider>, has_remote_provider: bool) -> Self {
+    fn from_providers(providers: Vec<Provider>, roster: &Roster) -> Self {
         let steering_rate = providers
             .iter()
             .map(|provider| f64::from(provider.health.steering_rate))
@@ -153,7 +180,8 @@ impl Directory {
         Self {
             probed_hosts: probed_hosts.cloned().collect(),
             providers,
-            has_remote_provider,
+            has_remote_provider: roster.has_remote_provider(),
+            awaits_members: roster.awaits_members,
             steering_rate,
         }
     }
@@ -169,10 +197,25 @@ impl Provider {
         Some(&self.hosts[index.ok()?])
     }
 
+    /// Returns the relative share of new viewers for `host`.
+    pub fn compute_weight(&self, host: &Host) -> f64 {
+        let expected_count = self.compute_capacity_share(host) * f64::from(self.accepted_count);
+        let ratio = match expected_count >= MIN_IMBALANCED_VIEWER_COUNT {
+            true => expected_count / f64::from(host.health.viewer_count.max(1)),
+            false => 1.0,
+        };
+        // Whole steps keep small changes of the audience from reassigning standby pathways.
+        let factor = (ratio.powi(DEFICIT_EXPONENT).round()).clamp(1.0, MAX_DEFICIT_FACTOR);
+        factor * host.health.compute_weight()
+    }
+
+    fn compute_capacity_share(&self, host: &Host) -> f64 {
+        f64::from(host.health.capacity_percent) / f64::from(self.health.capacity_percent.max(1))
+    }
+
     /// Whether `host` has clearly more viewers and less idle time per thread than the other hosts.
     pub fn is_imbalanced_by(&self, host: &Host) -> bool {
-        let (host, total) = (host.health, self.health);
-        let share = f64::from(host.capacity_percent) / f64::from(total.capacity_percent);
+        let (share, host, total) = (self.compute_capacity_share(host), host.health, self.health);
         let expected_count = share * f64::from(total.viewer_count);
         f64::from(host.viewer_count)
             > (MAX_IMBALANCE * expected_count).max(MIN_IMBALANCED_VIEWER_COUNT)

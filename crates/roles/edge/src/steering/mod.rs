@@ -320,6 +320,14 @@ pub fn select_probe_url(
     ))
 }
 
+/// Whether the steering request with `query` names a host whose health this edge has yet to learn. An
+/// answer would move the viewer off that host.
+pub fn awaits_host(directory: &Directory, query: &str) -> bool {
+    let listed_ids = find_parameter(query, "hosts").into_iter();
+    let listed_ids = listed_ids.flat_map(|ids| ids.split(HOST_SEPARATOR));
+    directory.awaits_host(listed_ids.chain(parse_active_id(query)))
+}
+
 /// Returns the span of the viewer's media playlists, from the `query` of its steering request.
 pub fn parse_span(query: &str) -> Span {
     match find_parameter(query, "span").unwrap_or_default() {

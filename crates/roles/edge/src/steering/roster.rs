@@ -19,6 +19,8 @@ use super::{
 /// An edge's URLs are formatted only when the configuration or its ports change.
 pub struct Roster {
     pub config: Arc<Config>,
+    /// The cluster has pools, whose members only a table names, and no table has arrived yet.
+    pub awaits_members: bool,
     local: NodeConfig,
     edges: BTreeMap<Arc<str>, RosterEntry>,
 }
@@ -41,6 +43,7 @@ impl Roster {
             edges: entries
                 .map(|entry| (entry.host.name.clone(), entry))
                 .collect(),
+            awaits_members: !config.pools.is_empty(),
             config,
             local,
         }
@@ -67,6 +70,7 @@ impl Roster {
     /// Replaces the health of every edge. A configured edge that does not report is down, and a pool's
     /// member is removed.
     pub fn apply_table(&mut self, table: &[LoadEntry]) {
+        self.awaits_members = false;
         for entry in self.edges.values_mut() {
             entry.host.health = Health::MISSING;
         }

@@ -19,6 +19,7 @@ use crate::{
     refusal::Refusal,
     route::{DocumentKind, PlaylistQuery, Resource, Route, find_parameter, holds_while_stale},
     rules::{Confirmation, Directive},
+    steering::awaits_host,
     token::MAX_TOKEN_LENGTH,
 };
 
@@ -131,7 +132,11 @@ impl Worker {
             listing_confirmation.is_after(context.arrived_at) && !hold_confirmation.is_stale(now);
         let deadline = context.arrived_at + stream.limits.hold_timeout;
         // An edge without a path still steers, and so sends its viewers away.
-        if !is_current && kind != DocumentKind::Steering {
+        let must_wait = match kind {
+            DocumentKind::Steering => awaits_host(&self.environment.directory, request.query),
+            _ => !is_current,
+        };
+        if must_wait {
             if holds_while_stale(request.query) && !timeline.is_closing && now < deadline {
                 return Ok(Some(Wait::Probe));
             }

@@ -115,3 +115,80 @@ fn dead_edge_gets_no_viewer_after_the_table_has_expired() {
     let directory = Directory::build(&roster, &SteeringPolicy::default());
     assert_eq!(Vec::from_iter(list_first_hosts(&directory)), working_edges);
 }
+
+#[test]
+fn viewer_of_a_pool_waits_for_the_first_table() {
+    let mut config = Topology::new(1, 2).build_local_config(|| Ok(8443)).unwrap();
+    let mut pool = config.nodes.pop().unwrap();
+    (pool.name, pool.provider) = ("pool".into(), Some("b".into()));
+    config.pools.push(pool);
+    let mut roster = create_roster(config);
+    let queries = [
+        "hosts=a.edge-1&active=a",
+        "hosts=b.pool-1*a.edge-1&active=b",
+        "hosts=a.edge-1&active=b.pool-1",
+        "hosts=a.edge-1*a.pool-2&active=a",
+    ];
+    let list_waits = |roster: &Roster| {
+        let directory = Directory::build(roster, &SteeringPolicy::default());
+        queries.map(|query| awaits_host(&directory, query))
+    };
+    assert_eq!(list_waits(&roster), [false, true, true, true]);
+    roster.apply_table(&[create_load_entry("edge-1", Health::UNKNOWN)]);
+    assert_eq!(list_waits(&roster), [false; 4]);
+}
+
+/// Returns the viewers of 10 edges of 8 threads after 60 equal steps of arrivals. The first two edges start
+/// at `start_step`, and reports are two steps old.
+fn simulate_join_wave(start_step: usize, final_utilization: f64) -> [u32; 10] {
+    const STEP_VIEWER_COUNT: u32 = 500;
+    let mut config = Topology::new(1, 10)
+        .build_local_config(|| Ok(8443))
+        .unwrap();
+    for edge in config
+        .nodes
+        .iter_mut()
+        .filter(|node| node.provider.is_some())
+    {
+        edge.provider = Some("a".into());
+    }
+    let names: [_; 10] = std::array::from_fn(|index| format!("edge-{}", index + 1));
+    let (mut roster, mut history) = (create_roster(config), vec![[0; 10]; 3]);
+    for step in 0..60 {
+        let create_entry = |(name, viewer_count): (&String, u32)| {
+            let load = f64::from(viewer_count) / f64::from(6 * STEP_VIEWER_COUNT);
+            let health = Health {
+                idle_percent: 10 * (80.0 * (1.0 - final_utilization * load)).ceil() as u32,
+                capacity_percent: 800,
+                viewer_count,
+                ..Health::UNKNOWN
+            };
+            create_load_entry(name, health)
+        };
+        let reports = names.iter().zip(history[step]);
+        let running = reports.skip(if step < start_step { 2 } else { 0 });
+        roster.apply_table(&Vec::from_iter(running.map(create_entry)));
+        let directory = Directory::build(&roster, &SteeringPolicy::default());
+        let mut counts = history[step + 2];
+        for viewer in (step as u64 * 1000..).take(STEP_VIEWER_COUNT as usize) {
+            let host = Assignment::create(&directory, viewer).choices[0].host;
+            counts[names.iter().position(|name| **name == *host.name).unwrap()] += 1;
+        }
+        history.push(counts);
+    }
+    history.pop().unwrap()
+}
+
+#[test]
+fn arrivals_fill_edges_that_start_late_at_any_load() {
+    for utilization in [0.02, 0.1, 0.3, 0.7] {
+        for start_step in [0, 20, 30, 40] {
+            let counts = simulate_join_wave(start_step, utilization);
+            let [min, max] = [counts.iter().min(), counts.iter().max()].map(|count| count.unwrap());
+            assert!(
+                4 * min >= 3 * max,
+                "{utilization}, {start_step}: {counts:?}"
+            );
+        }
+    }
+}
