@@ -38,6 +38,8 @@ pub struct Slot {
     pub id: u64,
     pub connection: Connection,
     pub info: ConnectionInfo,
+    /// See [`Responder::request_turn`].
+    pub has_turn_request: bool,
 }
 
 const INDEX_BITS: u32 = 24;
@@ -67,6 +69,7 @@ impl ConnectionTable {
             id,
             connection,
             info,
+            has_turn_request: false,
         };
         assert_eq!(self.slots.insert(slot), index);
         self.slot_prefetcher = SlabPrefetcher::new(&self.slots, index);
@@ -138,6 +141,14 @@ impl Responder for ConnectionTable {
             .is_some_and(|exchange| exchange.start(head))
     }
 
+    fn request_turn(&mut self, connection: u64) {
+        let index = connection as usize % MAX_SLOT_COUNT;
+        if let Some(slot) = (self.slots.get_mut(index)).filter(|slot| slot.id == connection) {
+            slot.has_turn_request = true;
+            self.scheduler.schedule_output(index, self.step_time);
+        }
+    }
+
     fn rewrite_head(&mut self, id: RequestId, rewrite: &HeadRewrite) {
         let slot = (self.slots.get_mut(to_slot_index(id))).filter(|slot| slot.id == id.connection);
         if let Some(exchange) =
@@ -175,6 +186,12 @@ impl Responder for ConnectionTable {
             .filter(|slot| slot.id == id.connection);
         slot.and_then(|slot| slot.connection.session.get_exchange(id.stream))
             .is_some_and(Exchange::is_open)
+    }
+
+    fn is_head_withheld(&self, id: RequestId) -> bool {
+        self.is_open(id)
+            && matches!(&self.slots[to_slot_index(id)].connection.session,
+                Session::Http1(session) if session.is_head_withheld())
     }
 
     fn has_request(&self, connection: u64) -> bool {
