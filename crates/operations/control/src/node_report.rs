@@ -65,7 +65,7 @@ impl NodeReport {
 fn list_problems(status: &NodeStatus) -> Vec<String> {
     let encoder_errors = status.encoders.iter().filter_map(|encoder| {
         Some(format!(
-            "the encoder of stream {:?} is rejected: {}",
+            "the ingest of stream {:?} has an error: {}",
             encoder.stream,
             encoder.last_error.as_ref()?
         ))

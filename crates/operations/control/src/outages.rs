@@ -46,13 +46,13 @@ fn describe_edge_outage(nodes: &[NodeReport]) -> Option<String> {
 }
 
 fn describe_stream_outage(nodes: &[NodeReport], stream: &LiveStreamStatus) -> Option<String> {
-    let statuses = nodes.iter().flat_map(|node| &node.status);
-    let is_refused = statuses
-        .flat_map(|status| &status.encoders)
-        .any(|encoder| encoder.stream == stream.name && encoder.last_error.is_some());
-    let remedy = match is_refused {
-        true if stream.is_overdue() => "Its encoder is being refused.",
-        _ if stream.has_stopped() => "Restart its encoder, or end the stream.",
+    let failing_node = nodes.iter().find(|node| {
+        let mut encoders = node.status.iter().flat_map(|status| &status.encoders);
+        encoders.any(|encoder| encoder.stream == stream.name && encoder.last_error.is_some())
+    });
+    let remedy = match failing_node {
+        Some(node) if stream.is_overdue() => format!("Its ingest at {} has an error.", node.name),
+        _ if stream.has_stopped() => "Restart its encoder, or end the stream.".into(),
         _ => return None,
     };
     Some(format!(

@@ -113,6 +113,19 @@ fn overdue_stream_fails_the_check_if_it_had_parts_or_is_refused() {
 }
 
 #[test]
+fn storage_error_is_not_described_as_a_refusal() {
+    let stream =
+        json!({"name": "final", "idle_ms": 10_000, "max_idle_ms": 10_000, "has_parts": true});
+    let report = create_report(|nodes| {
+        set_origin_field(nodes, "live_streams", json!([stream]));
+        nodes[GATEWAY_INDEX]["status"]["encoders"] =
+            json!([{"stream": "final", "last_error": "the disk is full", "has_stopped": true}]);
+    });
+    let gateway = &report.nodes[GATEWAY_INDEX];
+    assert!(report.outages[0].ends_with(&format!("{} has an error.", gateway.name)));
+}
+
+#[test]
 fn node_with_other_tokens_or_playback_keys_fails_the_check() {
     for field in ["access_checksum", "playback_keys_checksum"] {
         let report = create_report(|nodes| {
