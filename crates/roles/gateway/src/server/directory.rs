@@ -9,6 +9,7 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use livetier_node::{Durability, replace_file};
+use livetier_timeline::validate_name;
 
 use crate::core::Disk;
 
@@ -20,9 +21,12 @@ impl Disk for Directory {
         if !self.0.exists() {
             return Ok(Vec::new());
         }
-        (fs::read_dir(&self.0)?)
+        let mut names = (fs::read_dir(&self.0)?)
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+            .collect::<io::Result<Vec<_>>>()?;
+        // macOS copies the attributes of a file to `._NAME`, which would count as a corrupt spool file.
+        names.retain(|name| !name.starts_with("._"));
+        Ok(names)
     }
 
     fn read_file(&self, name: &str) -> io::Result<Bytes> {
@@ -45,6 +49,13 @@ impl Disk for Directory {
     }
 }
 
+/// Returns the names of the streams that have a subdirectory in `directory`.
+pub(crate) fn list_stream_names(directory: &Path) -> io::Result<Vec<String>> {
+    let mut names = Directory(directory.into()).list_files()?;
+    names.retain(|name| validate_name("stream", name).is_ok() && !directory.join(name).is_file());
+    Ok(names)
+}
+
 /// Creates `directory`, and excludes other processes from it until the result is dropped.
 pub(crate) fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     let file = fs::create_dir_all(directory).and_then(|()| File::open(directory));
@@ -56,4 +67,23 @@ pub(crate) fn lock_directory(directory: &Path) -> anyhow::Result<File> {
         )
     })?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_of_editors_and_file_managers_are_not_listed() {
+        let root = tempfile::tempdir().unwrap();
+        let spool = Directory(root.path().join("final"));
+        for name in ["1.media", "._1.media"] {
+            spool.write_file(name, &[]).unwrap();
+        }
+        for name in ["README", "Thumbs.db", ".DS_Store"] {
+            fs::write(root.path().join(name), "").unwrap();
+        }
+        assert_eq!(list_stream_names(root.path()).unwrap(), ["final"]);
+        assert_eq!(spool.list_files().unwrap(), ["1.media"]);
+    }
 }

@@ -4,13 +4,15 @@ use std::{collections::BTreeMap, fs::File, path::PathBuf, sync::Arc, time::Durat
 
 use anyhow::Context;
 use livetier_node::{NodeContext, status::NodeStatus};
-use livetier_timeline::validate_name;
 use parking_lot::Mutex;
 use tokio::{sync::OwnedSemaphorePermit, time::MissedTickBehavior};
 use tokio_util::task::TaskTracker;
 
 use super::{
-    clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services,
+    clock::TICK_INTERVAL,
+    directory::{list_stream_names, lock_directory},
+    driver::Driver,
+    services::Services,
     text::TextRegistry,
 };
 use crate::core::{Failure, FailureReason, StreamStatus};
@@ -110,11 +112,8 @@ impl Registry {
     }
 
     fn load_streams(&self) -> anyhow::Result<()> {
-        for entry in std::fs::read_dir(&self.directory)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if validate_name("stream", &name).is_ok() {
-                drop(self.open_stream(&name)?);
-            }
+        for name in list_stream_names(&self.directory)? {
+            drop(self.open_stream(&name)?);
         }
         Ok(())
     }

@@ -14,13 +14,12 @@ mod upload;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 pub(crate) use detection::{Detection, Detector};
-use livetier_timeline::validate_name;
 pub(crate) use outbox::Upload;
 use parking_lot::Mutex;
 pub(crate) use upload::{TextRequest, receive_text};
 
 use self::{lookups::Lookups, outbox::Outbox};
-use super::services::Services;
+use super::{directory::list_stream_names, services::Services};
 use crate::core::{Failure, FailureReason};
 
 /// Beyond this many streams, one without a request and a backlog is forgotten.
@@ -43,13 +42,8 @@ impl TextRegistry {
             outboxes: Mutex::default(),
             lookups: Mutex::default(),
         };
-        if registry.directory.exists() {
-            for entry in std::fs::read_dir(&registry.directory)? {
-                let name = entry?.file_name().to_string_lossy().into_owned();
-                if validate_name("stream", &name).is_ok() {
-                    registry.open_outbox(&name)?;
-                }
-            }
+        for name in list_stream_names(&registry.directory)? {
+            registry.open_outbox(&name)?;
         }
         Ok(registry)
     }
