@@ -66,6 +66,16 @@ fn errors_name_the_file_the_key_and_the_cause() {
             "[edge]\nthreads = 0\n[[nodes]]",
             "edge.threads: invalid value",
         ),
+        (
+            "[[nodes]]",
+            "[edge]\nrevoked_tokens = [\"?token=1.100.viewer\"]\n[[nodes]]",
+            "edge.revoked_tokens: \"?token=1.100.viewer\" must be a playback token",
+        ),
+        (
+            "[[nodes]]",
+            "[edge]\nrevoked_tokens = [\"1.100.viewer \"]\n[[nodes]]",
+            "edge.revoked_tokens: \"1.100.viewer \" must be a playback token",
+        ),
     ] {
         fs::write(&path, text.replacen(original, replacement, 1)).unwrap();
         let message = format!("{:#}", Config::load(&path).unwrap_err());

@@ -219,6 +219,29 @@ async fn member_is_revoked_although_its_name_fits_another_pool() {
 }
 
 #[test]
+fn unreadable_certificate_delays_no_revocation() {
+    let cluster = create_cluster();
+    let (config, node) = (cluster.config(), cluster.node("edge-1"));
+    let mut without_shield = config.clone();
+    without_shield.nodes.retain(|node| node.name != "shield-2");
+    let shield = cluster.node("shield-2").identity();
+    for path in [
+        config.https_certificate_path("edge-1"),
+        config.identity_path("edge-1"),
+        config.ca_certificate.clone(),
+    ] {
+        let (edge, original) = (load_tls(config, "edge-1"), fs::read(&path).unwrap());
+        fs::write(&path, "").unwrap();
+        let message = format!("{:#}", edge.reload(&without_shield, node).unwrap_err());
+        assert!(message.contains(path.to_str().unwrap()), "{message}");
+        let removal = std::pin::pin!(edge.wait_until_removed(&shield));
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(removal.poll(&mut context).is_ready());
+        fs::write(&path, original).unwrap();
+    }
+}
+
+#[test]
 fn first_pool_is_written_before_the_origins() {
     let directory = tempfile::tempdir().unwrap();
     let (path, cluster) = (

@@ -13,8 +13,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The inode and change time of each watched file, or `None` for a missing file.
 type FileVersions = Vec<Option<(u64, i64, i64)>>;
 
-/// Reloads on `hangup` and whenever a file changes. Invalid files leave the node as it is, and
-/// are read again at each poll.
+/// Reloads on `hangup` and whenever a file changes. An invalid file leaves its previous content in
+/// effect, and is read again at each poll.
 pub(crate) async fn watch_files(context: NodeContext, mut hangup: Signal) -> Result<()> {
     // Starting empty covers a change between the first load and the first poll.
     let mut loaded_versions = FileVersions::new();
@@ -51,11 +51,11 @@ fn reload_files(context: &NodeContext) -> Result<()> {
     let running = context.node();
     let node = config.resolve_node(&running.name, context.port_offset())?;
     let previous_authorities = context.tls().get_authorities();
-    let https_result = context.tls().reload(&config, &node)?;
+    let tls_result = context.tls().reload(&config, &node);
     let node_count = config.nodes.len();
     let has_new_authorities = context.tls().get_authorities() != previous_authorities;
     context.publish_config(config, has_new_authorities);
-    https_result?;
+    tls_result?;
     let static_keys = NodeConfig {
         https_certificate: running.https_certificate.clone(),
         https_private_key: running.https_private_key.clone(),

@@ -250,20 +250,17 @@ impl NodeTls {
             .try_for_each(HttpsCertificate::check_name)
     }
 
-    /// An `https` certificate that clients would refuse does not replace one that they accept.
-    /// Everything else is then applied, and the inner result has the reason.
-    pub(crate) fn reload(&self, config: &Config, node: &NodeConfig) -> Result<Result<()>> {
-        let (mut credentials, mut https_result) = (Credentials::load(config, node)?, Ok(()));
-        let previous = self.credentials.borrow().https.clone();
-        if let Some((https, previous)) = credentials.https.as_mut().zip(previous)
-            && https.key.cert != previous.key.cert
-            && let Err(error) = https.check_replacement(&previous)
-        {
-            *https = previous;
-            https_result = Err(error.context("the previous certificate stays in use"));
-        }
+    /// Applies the members of `config`, and each of its certificates that is usable, so that no bad file
+    /// delays a revocation. An `https` certificate that clients would refuse does not replace one that
+    /// they accept. The error names a certificate that was not applied.
+    pub fn reload(&self, config: &Config, node: &NodeConfig) -> Result<()> {
+        let mut credentials = self.credentials.borrow().clone();
+        let identity_result = Credentials::load_identity(config, node)
+            .map(|loaded| credentials.replace_identity(loaded));
+        let https_result = credentials.reload_https(config, node);
+        credentials.set_members(config, node);
         self.credentials.send_replace(credentials);
-        Ok(https_result)
+        (identity_result.and(https_result)).context("the previous certificate stays in use")
     }
 
     pub(crate) fn get_authorities(&self) -> Vec<CertificateDer<'static>> {
@@ -337,7 +334,7 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Credentials {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
@@ -360,6 +357,36 @@ impl Credentials {
     }
 
     fn load(config: &Config, node: &NodeConfig) -> Result<Self> {
+        let mut credentials = Self::load_identity(config, node)?;
+        credentials.reload_https(config, node)?;
+        credentials.set_members(config, node);
+        Ok(credentials)
+    }
+
+    fn replace_identity(&mut self, loaded: Self) {
+        let https = self.https.take();
+        *self = Self { https, ..loaded };
+    }
+
+    fn reload_https(&mut self, config: &Config, node: &NodeConfig) -> Result<()> {
+        let https = (node.https.as_ref().map(|_| read_https_key(config, node))).transpose()?;
+        if let Some((https, previous)) = https.as_ref().zip(self.https.as_ref())
+            && https.key.cert != previous.key.cert
+        {
+            https.check_replacement(previous)?;
+        }
+        self.https = https;
+        Ok(())
+    }
+
+    fn set_members(&mut self, config: &Config, node: &NodeConfig) {
+        self.listed_identities = config.iter_entries().map(NodeConfig::identity).collect();
+        self.pool_names = config.pools.iter().map(|pool| pool.name.clone()).collect();
+        self.member_name = config.find_pool(&node.name).map(|_| node.name.clone());
+    }
+
+    /// Returns the authorities and the identity of `node`, without members or an `https` certificate.
+    fn load_identity(config: &Config, node: &NodeConfig) -> Result<Self> {
         let provider = build_crypto_provider();
         let roots = Arc::new(read_root_store(&config.ca_certificate)?);
         let verifier =
@@ -386,11 +413,6 @@ impl Credentials {
             node.name
         );
 
-        let https = node
-            .https
-            .as_ref()
-            .map(|_| read_https_key(config, node))
-            .transpose()?;
         let mut expiry_timestamp = i64::MAX;
         let authorities = read_certificates(&config.ca_certificate)?;
         for certificate in [certificate, &authorities[0]] {
@@ -410,12 +432,12 @@ impl Credentials {
         Ok(Self {
             client: Arc::new(client),
             server: Arc::new(server),
-            https,
+            https: None,
             authorities,
             expiry_timestamp,
-            listed_identities: config.iter_entries().map(NodeConfig::identity).collect(),
-            pool_names: config.pools.iter().map(|pool| pool.name.clone()).collect(),
-            member_name: pool.map(|_| node.name.clone()),
+            listed_identities: HashSet::new(),
+            pool_names: Vec::new(),
+            member_name: None,
         })
     }
 }

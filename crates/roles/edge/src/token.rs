@@ -24,7 +24,11 @@ const SIGNATURE_LENGTH: usize = 16;
 
 /// The keys that edges accept, oldest first. The newest one signs.
 #[derive(Clone, Default)]
-pub struct PlaybackKeys(Vec<(String, hmac::Key)>);
+pub struct PlaybackKeys {
+    keys: Vec<(String, hmac::Key)>,
+    /// The keys and the comments of the key file.
+    lines: Vec<String>,
+}
 
 /// What a token states.
 #[derive(Debug, PartialEq, Eq)]
@@ -62,22 +66,23 @@ impl<'a> Claims<'a> {
 }
 
 impl PlaybackKeys {
-    /// Reads the key file at `path`, which has one key on each line.
+    /// Reads the key file at `path`, which has one key on each line. A word that begins with `#` starts
+    /// a comment.
     pub fn load(path: &Path) -> Result<Self> {
         Self::parse(&read_text_file(path)?).with_context(|| path.display().to_string())
     }
 
     /// Returns the content of the key file.
     pub fn to_text(&self) -> String {
-        self.0
-            .iter()
-            .flat_map(|(secret, _)| [secret, "\n"])
-            .collect()
+        self.lines.iter().flat_map(|line| [line, "\n"]).collect()
     }
 
     /// Identifies the keys, whatever their order, without revealing them.
     pub fn compute_checksum(&self) -> String {
-        let tags = self.0.iter().map(|(_, key)| hmac::sign(key, b"checksum"));
+        let tags = self
+            .keys
+            .iter()
+            .map(|(_, key)| hmac::sign(key, b"checksum"));
         let mut tags: Vec<_> = tags
             .map(|tag| BASE64_URL_SAFE_NO_PAD.encode(&tag.as_ref()[..6]))
             .collect();
@@ -93,10 +98,12 @@ impl PlaybackKeys {
     /// Removes the oldest key, which invalidates the tokens that it signed.
     pub fn retire_key(&mut self) -> Result<()> {
         ensure!(
-            self.0.len() > 1,
+            self.keys.len() > 1,
             "the only playback key cannot be retired: add another first"
         );
-        self.0.remove(0);
+        let (secret, _) = self.keys.remove(0);
+        let index = self.lines.iter().position(|line| *line == secret);
+        self.lines.remove(index.expect("each key has a line"));
         Ok(())
     }
 
@@ -113,7 +120,7 @@ impl PlaybackKeys {
         expiry_s: u64,
         networks: Option<&Networks>,
     ) -> Result<String> {
-        let (_, key) = self.0.last().context("there is no playback key")?;
+        let (_, key) = self.keys.last().context("there is no playback key")?;
         livetier_timeline::validate_name("stream", stream_name)?;
         livetier_timeline::validate_name("viewer", viewer)?;
         let claims = match networks.map(|list| BASE64_URL_SAFE_NO_PAD.encode(list.to_string())) {
@@ -142,7 +149,7 @@ impl PlaybackKeys {
         let length = BASE64_URL_SAFE_NO_PAD
             .decode_slice(encoded_signature, &mut signature)
             .ok()?;
-        self.0.iter().rfind(|(_, key)| {
+        self.keys.iter().rfind(|(_, key)| {
             let tag = sign_claims(key, stream_name, claims);
             constant_time::verify_slices_are_equal(
                 &tag.as_ref()[..SIGNATURE_LENGTH],
@@ -155,22 +162,36 @@ impl PlaybackKeys {
 
     fn parse(text: &str) -> Result<Self> {
         let mut keys = Self::default();
-        text.split_whitespace()
-            .try_for_each(|secret| keys.push_secret(secret))?;
-        ensure!(!keys.0.is_empty(), "the file has no key");
+        for (index, line) in text.lines().enumerate() {
+            let mut rest = line.trim();
+            while !rest.is_empty() && !rest.starts_with('#') {
+                let (secret, later) = rest.split_once(char::is_whitespace).unwrap_or((rest, ""));
+                (keys.push_secret(secret)).with_context(|| format!("line {}", index + 1))?;
+                rest = later.trim_start();
+            }
+            if !rest.is_empty() {
+                keys.lines.push(rest.into());
+            }
+        }
+        ensure!(!keys.keys.is_empty(), "the file has no key");
         Ok(keys)
     }
 
     fn push_secret(&mut self, secret: &str) -> Result<()> {
         ensure!(
-            self.0.len() < MAX_KEY_COUNT,
+            self.keys.len() < MAX_KEY_COUNT,
             "at most {MAX_KEY_COUNT} playback keys are allowed"
         );
         ensure!(
             secret.len() >= MIN_KEY_LENGTH,
             "a playback key needs at least {MIN_KEY_LENGTH} characters"
         );
-        self.0.push((
+        ensure!(
+            secret.chars().any(char::is_alphanumeric),
+            "a playback key needs letters or digits; start a comment with #"
+        );
+        self.lines.push(secret.into());
+        self.keys.push((
             secret.to_owned(),
             hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()),
         ));
@@ -224,6 +245,21 @@ mod tests {
             200
         );
         assert!(keys.retire_key().is_err());
+    }
+
+    #[test]
+    fn comment_is_no_key_and_survives_a_rotation() {
+        let (ruler, secret) = ("#".repeat(40), SECRET.trim());
+        let text = format!("{ruler}\r\n# Created in May\n{secret} # current\n{ruler}");
+        let mut keys = PlaybackKeys::parse(&text).unwrap();
+        let expected = PlaybackKeys::parse(SECRET).unwrap();
+        assert_eq!(keys.compute_checksum(), expected.compute_checksum());
+        keys.add_key().unwrap();
+        keys.retire_key().unwrap();
+        let comments = format!("{ruler}\n# Created in May\n# current\n{ruler}\n");
+        assert_eq!(keys.to_text().strip_prefix(&comments).unwrap().len(), 44);
+        assert!(PlaybackKeys::parse(&ruler).is_err());
+        assert!(PlaybackKeys::parse(&format!("{}\n{SECRET}", "-".repeat(40))).is_err());
     }
 
     proptest! {

@@ -36,7 +36,7 @@ pub struct EdgeSettings {
     pub usage_log: bool,
     /// The streams that need a playback token: names, or prefixes that end in `*`.
     pub protected_streams: Vec<String>,
-    /// The playback tokens that are refused before their expiry, without their signatures.
+    /// The playback tokens that are refused before their expiry, with or without their signatures.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked_tokens: BTreeSet<String>,
     /// The proxies whose `X-Forwarded-For` states the viewer's address.
@@ -102,17 +102,15 @@ impl EdgeSettings {
             self.drain_timeout_s
         );
         for pattern in &self.protected_streams {
-            let mut bytes = pattern.strip_suffix('*').unwrap_or(pattern).bytes();
             ensure!(
-                !pattern.is_empty()
-                    && bytes.all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)),
+                !pattern.is_empty() && has_name_bytes(pattern.strip_suffix('*').unwrap_or(pattern)),
                 "edge.protected_streams: {pattern:?} must be a stream name, or a prefix followed by *"
             );
         }
         for token in &self.revoked_tokens {
             ensure!(
-                token.split('.').count() >= 3,
-                "edge.revoked_tokens: {token:?} must be a playback token without its signature"
+                is_playback_token(token),
+                "edge.revoked_tokens: {token:?} must be a playback token, such as 1.1800000000.viewer"
             );
         }
         for origin in &self.credential_origins {
@@ -130,6 +128,17 @@ impl EdgeSettings {
         }
         Ok(())
     }
+}
+
+fn has_name_bytes(text: &str) -> bool {
+    (text.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+/// Whether `text` begins with a token's version and expiry, and has only a token's characters.
+fn is_playback_token(text: &str) -> bool {
+    let fields = Vec::from_iter(text.splitn(3, '.'));
+    has_name_bytes(text)
+        && matches!(fields[..], ["1" | "2", expiry_s, _] if expiry_s.parse::<u64>().is_ok())
 }
 
 fn is_base_url(uri: &Uri) -> bool {

@@ -134,7 +134,8 @@ impl Authorizer {
 
     fn create_grant(&self, stream_name: &str, token: &str) -> Option<Grant> {
         let claims = self.keys.verify_token(stream_name, token)?;
-        if self.config.edge.revoked_tokens.contains(claims.text) {
+        let revoked_tokens = &self.config.edge.revoked_tokens;
+        if revoked_tokens.contains(claims.text) || revoked_tokens.contains(token) {
             return None;
         }
         let restriction = claims.networks.map(|networks| {
@@ -201,5 +202,19 @@ mod tests {
             Caching::Access,
         ];
         assert_eq!([2, 3, 31, 32].map(select_access_caching), expected);
+    }
+
+    #[test]
+    fn token_is_revoked_with_or_without_its_signature() {
+        let mut keys = PlaybackKeys::default();
+        keys.add_key().unwrap();
+        let token = keys.create_token("final", "viewer", 100).unwrap();
+        let (keys, mut authorizer) = (Arc::new(keys), Authorizer::default());
+        for (entry, is_valid) in [("1.100.viewer", false), (&token, false), ("1.100.v", true)] {
+            let mut config = Config::default();
+            config.edge.revoked_tokens.insert(entry.into());
+            authorizer.update(&keys, &Arc::new(config));
+            assert_eq!(authorizer.create_grant("final", &token).is_some(), is_valid);
+        }
     }
 }
