@@ -1,6 +1,8 @@
 //! The state that the engine writes and that any thread reads.
 //!
-//! The lock order is `timeline`, `cache`, then a fill.
+//! The lock order is `timeline`, `cache`, then a fill or `detached_pages`.
+
+pub(crate) mod detached_pages;
 
 use std::{
     sync::{
@@ -11,11 +13,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use livetier_timeline::{Epoch, PartKey, PartLookup, Timeline, TrackId};
+use livetier_timeline::{Epoch, PartKey, PartLookup, Segment, Timeline, TrackId};
 use livetier_wire::{AppliedPrefix, Backlog, ClusterId, Cursor, Priority};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use self::detached_pages::DetachedPages;
 use crate::{
     Fill,
     cache::Cache,
@@ -37,6 +40,7 @@ pub struct Shared {
     pub(crate) is_confirmed: AtomicBool,
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
+    pub(crate) detached_pages: Mutex<DetachedPages>,
     pub(crate) metrics: Metrics,
     /// Notified after each page of history.
     pub(crate) history_changes: Notify,
@@ -64,6 +68,7 @@ impl Shared {
             is_confirmed: AtomicBool::default(),
             backlog: Backlog::default(),
             cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
+            detached_pages: Mutex::default(),
             metrics,
             history_changes: Notify::new(),
         }
@@ -116,6 +121,13 @@ impl Shared {
                     is_unconfirmed,
                 })
         })
+    }
+
+    /// Returns the segment `msn` of the track's missing history. After `None`, its page is fetched
+    /// without waiting for the newer ones.
+    pub fn find_unloaded_segment(&self, epoch: Epoch, track: TrackId, msn: u64) -> Option<Segment> {
+        let mut pages = self.detached_pages.lock();
+        pages.find_segment((epoch, track), msn).cloned()
     }
 
     /// Returns the part if it is complete in memory. Starts no fill.
@@ -177,6 +189,7 @@ impl Shared {
         let timeline = (priority != Priority::Live).then(|| self.timeline.read());
         let find_length = |key| match timeline.as_ref()?.as_ref()?.1.find_part(key)? {
             PartLookup::Found { part, .. } => Some(part.length),
+            PartLookup::NotLoaded => self.detached_pages.lock().find_part_length(key),
             _ => None,
         };
         let (fills, changed_fills) =

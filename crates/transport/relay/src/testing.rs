@@ -43,8 +43,8 @@ pub struct ScriptedUpstream {
     fetches: Mutex<Vec<FetchRequest>>,
     probe_mode: watch::Sender<ProbeMode>,
     probed_prefix: Mutex<Option<AppliedPrefix>>,
-    /// A request for history is held while its `before_msn` is lower.
-    min_history_msn: watch::Sender<u64>,
+    /// A request for history is held while its `before_msn` is outside.
+    served_history: watch::Sender<std::ops::Range<u64>>,
     reports_loss: AtomicBool,
     /// Cancelled while the upstream is stopped.
     running: Mutex<CancellationToken>,
@@ -88,7 +88,7 @@ impl ScriptedUpstream {
             fetches: Mutex::default(),
             probed_prefix: Mutex::default(),
             probe_mode: watch::Sender::new(ProbeMode::Answer),
-            min_history_msn: watch::Sender::new(0),
+            served_history: watch::Sender::new(0..u64::MAX),
             reports_loss: AtomicBool::new(false),
             running: Mutex::default(),
         })
@@ -261,7 +261,12 @@ impl ScriptedUpstream {
 
     /// Requests for a page of history that ends before the segment `msn` get no answer from now on.
     pub fn hold_history_before(&self, msn: u64) {
-        self.min_history_msn.send_replace(msn);
+        self.served_history.send_replace(msn..u64::MAX);
+    }
+
+    /// The same for the pages that end at `msn` or later.
+    pub fn hold_history_from(&self, msn: u64) {
+        self.served_history.send_replace(0..msn);
     }
 
     /// Makes the responses to later fetches report packet loss.
@@ -327,8 +332,8 @@ impl Source for ScriptedUpstream {
     }
 
     async fn load_history(&self, request: HistoryRequest) {
-        let mut min_msn = self.min_history_msn.subscribe();
-        let _ = min_msn.wait_for(|&msn| request.before_msn >= msn).await;
+        let mut served = self.served_history.subscribe();
+        let _ = (served.wait_for(|msns| msns.contains(&request.before_msn))).await;
     }
 
     async fn fetch_part(

@@ -16,7 +16,9 @@ use foldhash::HashMap;
 use livetier_http::Responder;
 use livetier_manifest::{MediaFile, MediaName, NameStatus, PART_WINDOW};
 use livetier_relay::{FillError, Priority, Relay, Requester};
-use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, TextFormat, Track, TrackId};
+use livetier_timeline::{
+    Epoch, PartKey, PartLookup, Segment, StreamDefinition, TextFormat, Track, TrackId,
+};
 
 use super::{
     InboxSender,
@@ -303,15 +305,21 @@ impl MediaStore {
             {
                 return Err(MediaError::Gone);
             }
-            let definition = &stream.listing.definition;
+            let unloaded = match (key.name.file, track.get_missing_history()) {
+                (MediaFile::Segment(msn), Some(missing)) if missing.contains(&msn) => {
+                    self.relay.find_unloaded_segment(key.epoch, key.track, msn)
+                }
+                _ => None,
+            };
+            let (definition, unloaded) = (&stream.listing.definition, unloaded.as_ref());
             match definition.tracks[usize::from(key.track)].get_text_format() {
                 format if key.name.is_webvtt && format != Some(TextFormat::WebVtt) => {
                     Err(MediaError::Gone)
                 }
                 Some(format) => {
-                    render_file(track, format, key.name, part_end).map(Layout::Rendered)
+                    render_file(track, unloaded, format, key.name, part_end).map(Layout::Rendered)
                 }
-                None => find_layout(track, definition, key, part_end),
+                None => find_layout(track, unloaded, definition, key, part_end),
             }
         });
         layout.unwrap_or(Err(MediaError::NotLoaded))
@@ -339,9 +347,11 @@ impl Wake for FillWaker {
     }
 }
 
-/// A segment consists only of its parts before the index `part_end`.
+/// A segment consists only of its parts before the index `part_end`. `unloaded` is the requested
+/// segment, if `track` lacks it.
 fn find_layout(
     track: &Track,
+    unloaded: Option<&Segment>,
     definition: &StreamDefinition,
     key: MediaKey,
     part_end: u64,
@@ -362,7 +372,7 @@ fn find_layout(
             PartLookup::Expired => return Err(MediaError::Gone),
             PartLookup::Future | PartLookup::NotLoaded => return Err(MediaError::NotLoaded),
         },
-        MediaFile::Segment(msn) => match track.get_segment(msn) {
+        MediaFile::Segment(msn) => match unloaded.or(track.get_segment(msn)) {
             Some(segment) if let Some(selection) = key.selection => {
                 let (first, count) = (selection.first_part as usize, selection.part_count as usize);
                 let count_bytes = |part_count| {
@@ -385,7 +395,7 @@ fn find_layout(
             _ => return Err(MediaError::Gone),
         },
     };
-    let age_us = track.end_us() - track.get_segment(msn).map_or(0, |segment| segment.end_us());
+    let age_us = track.end_us() - track.get_segment(msn).map_or(0, Segment::end_us);
     let live_target_durations = match file {
         // Every listed part, with one more target duration for the age of the viewer's playlist.
         MediaFile::Part(_) => PART_WINDOW + 1,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use livetier_manifest::{MediaFile, MediaName};
 use livetier_subtitles::{render_chunk, render_section, render_webvtt_file};
-use livetier_timeline::{PartLookup, TextFormat, Track};
+use livetier_timeline::{PartLookup, Segment, TextFormat, Track};
 
 use super::media::MediaError;
 
@@ -14,8 +14,10 @@ pub struct RenderedFile {
 }
 
 /// Renders the file `name`. A segment consists only of its parts before the index `part_end`.
+/// `unloaded` is the requested segment, if `track` lacks it.
 pub fn render_file(
     track: &Track,
+    unloaded: Option<&Segment>,
     format: TextFormat,
     name: MediaName,
     part_end: u64,
@@ -34,7 +36,7 @@ pub fn render_file(
         },
         MediaFile::Segment(msn) => (msn, None),
     };
-    let segment = match track.get_segment(msn) {
+    let segment = match unloaded.or(track.get_segment(msn)) {
         Some(segment) => segment,
         None if Some(msn) >= track.first_msn() => return Err(MediaError::NotLoaded),
         None => return Err(MediaError::Gone),

@@ -149,3 +149,20 @@ async fn live_playlist_of_an_idle_stream_needs_only_the_newest_page_of_history()
     let text = String::from_utf8(response.body).unwrap();
     assert!(text.contains("#EXT-X-MEDIA-SEQUENCE:1400\n"), "{text}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_segment_does_not_wait_for_the_newer_pages_of_history() {
+    let mut playback = Playback::start(false).await;
+    for index in 6 * 20..6 * 3000u64 {
+        (playback.upstream).publish_next_part(STREAM, "v0", format!("{index},").into());
+    }
+    playback.upstream.hold_history_from(2500);
+    playback.replace_edge();
+    for msn in [100, 1023, 1024, 2047] {
+        let expected = String::from_iter((6 * msn..6 * msn + 6).map(|index| format!("{index},")));
+        assert_eq!(
+            playback.fetch_text(0, &format!("s{msn}.m4s")).await,
+            expected
+        );
+    }
+}

@@ -13,18 +13,21 @@ use super::{
     selection::StreamSelection, transfers::IDLE_TIMEOUT, upstream::LASTING_DURATION,
     upstreams::Upstreams,
 };
-use crate::{Event, cache::TrackKey};
+use crate::{Event, cache::TrackKey, shared::detached_pages::PageKey};
 
 /// A page for which a viewer or a downstream node may be waiting starts while fewer are pending.
 const MAX_REQUESTED_PAGES: usize = 64;
-/// The same for any other page.
+/// Detached pages have this many more.
+const MAX_DETACHED_PAGES: usize = 16;
+/// The same limit for any other page.
 const MAX_BACKGROUND_PAGES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct HistoryLoader {
     is_incomplete: bool,
     is_scan_due: bool,
-    pending_pages: BTreeMap<TrackKey, PendingPage>,
+    /// The next page of each track, and with their ends the [detached](crate::shared::detached_pages) ones.
+    pending_pages: BTreeMap<(TrackKey, Option<u64>), PendingPage>,
     /// Incomplete tracks whose history a viewer or a downstream node has requested.
     requested_tracks: BTreeSet<TrackKey>,
     /// Rises after a scan with a failure, because an upstream may lack the history itself.
@@ -53,6 +56,7 @@ impl HistoryLoader {
         let pages = std::mem::take(&mut self.pending_pages).into_values();
         let cancellations = pages.map(|page| Action::CloseHistoryFetches(page.request));
         environment.actions.extend(cancellations);
+        *environment.shared.detached_pages.lock() = Default::default();
         (self.is_incomplete, self.upstream_rank) = (true, 0);
         self.is_own_link_slow = false;
     }
@@ -100,8 +104,14 @@ impl HistoryLoader {
         }
         if std::mem::take(&mut self.is_scan_due) {
             environment.shared.read_timeline(|cluster, timeline| {
+                let mut detached_pages = environment.shared.detached_pages.lock();
+                detached_pages.retain_pages(|key| is_missing(timeline, key));
+                drop(detached_pages);
                 self.add_pages(cluster, timeline, selection, now)
             });
+        }
+        if self.is_incomplete {
+            self.add_detached_pages(environment);
         }
         let mut pages = self.pending_pages.values();
         let repeated_page = pages.find(|page| page.is_repeated_as_slow);
@@ -130,18 +140,29 @@ impl HistoryLoader {
         environment: &mut Environment,
     ) {
         let HistoryRequest { epoch, track, .. } = request;
-        let pending = self.pending_pages.get_mut(&(epoch, track));
-        let Some(page) = pending.filter(|page| page.request == request) else {
+        let find_pending = |key| self.pending_pages.get(&key).map(|page| page.request);
+        let keys = [None, Some(request.before_msn)].map(|end_msn| ((epoch, track), end_msn));
+        let Some(key) = keys
+            .into_iter()
+            .find(|&key| find_pending(key) == Some(request))
+        else {
             return;
         };
         let (added_count, is_loaded) = (environment.shared.timeline.write().as_mut())
             .filter(|(cluster, _)| *cluster == request.cluster)
             .and_then(|(_, timeline)| timeline.get_track_mut(epoch, track))
             .map_or((0, false), |track| {
-                let added_count = track.prepend_history(segments);
+                let is_stored = key.1.is_some_and(|end_msn| {
+                    (environment.shared.detached_pages.lock())
+                        .insert_page((key.0, end_msn), &segments)
+                });
+                let added_count = usize::from(is_stored) + track.prepend_history(segments);
                 (added_count, track.get_missing_history().is_none())
             });
-        if added_count == 0 && !is_loaded {
+        if let Some(page) = self.pending_pages.get_mut(&key)
+            && added_count == 0
+            && !is_loaded
+        {
             page.failure_count += 1;
             if page.failure_count < page.asked_upstreams.len() {
                 return;
@@ -151,7 +172,12 @@ impl HistoryLoader {
             self.is_scan_due = true;
             environment.shared.history_changes.notify_waiters();
         }
-        self.pending_pages.remove(&(epoch, track));
+        for key in keys {
+            let pages = self
+                .pending_pages
+                .extract_if(key..=key, |_, page| page.request == request);
+            pages.for_each(drop);
+        }
         environment.push_action(Action::CloseHistoryFetches(request));
         if is_loaded {
             environment.emit_event(Event::HistoryLoaded { epoch, track });
@@ -207,20 +233,45 @@ impl HistoryLoader {
             if self.pending_pages.len() >= limit {
                 break;
             }
-            self.pending_pages.entry(key).or_insert(PendingPage {
-                request,
-                asked_upstreams: Vec::new(),
-                failure_count: 0,
-                started_at: now,
-                hedge_delay: Duration::ZERO,
-                last_progress_at: now,
-                is_repeated_as_slow: false,
+            (self.pending_pages.entry((key, None))).or_insert(PendingPage::new(request, now));
+        }
+    }
+
+    /// A page that does not fit is missed again at the next attempt of its viewer.
+    fn add_detached_pages(&mut self, environment: &Environment) {
+        let keys = std::mem::take(&mut environment.shared.detached_pages.lock().missed_keys);
+        for key @ ((epoch, track), before_msn) in keys {
+            let request = environment.shared.read_timeline(|cluster, timeline| {
+                is_missing(timeline, key).then_some(HistoryRequest {
+                    cluster,
+                    epoch,
+                    track,
+                    before_msn,
+                })
             });
+            if let Some(request) = request.flatten()
+                && self.pending_pages.len() < MAX_REQUESTED_PAGES + MAX_DETACHED_PAGES
+            {
+                let entry = self.pending_pages.entry((key.0, Some(before_msn)));
+                entry.or_insert(PendingPage::new(request, environment.now));
+            }
         }
     }
 }
 
 impl PendingPage {
+    fn new(request: HistoryRequest, now: Instant) -> Self {
+        Self {
+            request,
+            asked_upstreams: Vec::new(),
+            failure_count: 0,
+            started_at: now,
+            hedge_delay: Duration::ZERO,
+            last_progress_at: now,
+            is_repeated_as_slow: false,
+        }
+    }
+
     /// Asks the next working upstream, in the order of ranks that begins at `first_rank`.
     fn start_attempt(
         &mut self,
@@ -251,6 +302,13 @@ impl PendingPage {
             environment.push_action(Action::FetchHistory(id, self.request));
         }
     }
+}
+
+/// Whether the page of `key` ends before the next page of its track does.
+fn is_missing(timeline: &Timeline, ((epoch, track), end_msn): PageKey) -> bool {
+    let track = timeline.get_track(epoch, track);
+    let missing = track.and_then(|track| track.get_missing_history());
+    missing.is_some_and(|msns| end_msn < msns.end)
 }
 
 pub(super) fn iter_track_keys(stream: &Stream) -> impl Iterator<Item = TrackKey> {
@@ -288,6 +346,6 @@ mod tests {
         let mut loader = HistoryLoader::default();
         loader.add_pages(ClusterId(1), &tail, &selection, now);
         let last_key = (epochs[MAX_REQUESTED_PAGES], TrackId(0));
-        assert!(loader.pending_pages.contains_key(&last_key));
+        assert!(loader.pending_pages.contains_key(&(last_key, None)));
     }
 }
