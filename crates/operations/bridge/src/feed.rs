@@ -75,9 +75,12 @@ impl Feed {
                 (RunEvent::Start(tracks), run) => {
                     // The previous input must end before the next one starts.
                     *run = None;
-                    let muxer = Muxer::new(self.container, tracks);
+                    let muxer = Muxer::new(self.container, tracks.clone());
+                    let audio_names = (tracks.iter().filter(|track| !track.is_video))
+                        .map(|track| (muxer.get_key(track), track.name.clone()));
                     let copies_audio = matches!(&muxer, Muxer::Flv(writer) if writer.fills_audio());
-                    let (writer, input) = Input::create(self.container, copies_audio);
+                    let (writer, input) =
+                        Input::create(self.container, copies_audio, audio_names.collect());
                     self.inputs.send(input).await?;
                     *run = Some((muxer, writer));
                 }
@@ -99,18 +102,21 @@ impl Muxer {
         }
     }
 
+    fn get_key(&self, track: &Track) -> TrackKey {
+        let pid = match self {
+            Self::Flv(_) => None,
+            Self::MpegTs(writer) => Some(writer.get_pid(track)),
+        };
+        let is_video = track.is_video;
+        TrackKey { is_video, pid }
+    }
+
     pub fn write_frame(&mut self, frame: &Frame, time: Option<i64>) -> Chunk {
-        let (pid, bytes) = match self {
-            Self::Flv(writer) => (None, writer.write_frame(frame, time.unwrap_or_default())),
-            Self::MpegTs(writer) => {
-                let (pid, bytes) = writer.write_frame(frame, time);
-                (Some(pid), bytes)
-            }
+        let bytes = match self {
+            Self::Flv(writer) => writer.write_frame(frame, time.unwrap_or_default()),
+            Self::MpegTs(writer) => writer.write_frame(frame, time),
         };
-        let track = TrackKey {
-            is_video: frame.track.is_video,
-            pid,
-        };
+        let track = self.get_key(&frame.track);
         Chunk { track, time, bytes }
     }
 }

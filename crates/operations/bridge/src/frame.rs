@@ -13,6 +13,8 @@ pub(crate) struct Track {
     /// The PID, or FLV's tag type.
     pub id: u16,
     pub is_video: bool,
+    /// The name under which the track is published if it is audio. It does not depend on which other tracks have frames.
+    pub name: String,
     /// FLV's sequence header, or the stream type and the descriptors of MPEG-TS.
     pub header: Bytes,
     /// What the frames themselves state about their format, such as their sequence parameter sets.

@@ -40,6 +40,8 @@ pub(crate) struct Input {
     pub container: Container,
     /// Its audio is AAC that browsers play, without holes or overlaps.
     pub copies_audio: bool,
+    /// The name under which each audio track is published.
+    pub audio_names: Vec<(TrackKey, String)>,
     pub period: InputPeriod,
     pub chunks: mpsc::Receiver<Chunk>,
 }
@@ -80,7 +82,11 @@ impl Container {
 }
 
 impl Input {
-    pub fn create(container: Container, copies_audio: bool) -> (InputWriter, Self) {
+    pub fn create(
+        container: Container,
+        copies_audio: bool,
+        audio_names: Vec<(TrackKey, String)>,
+    ) -> (InputWriter, Self) {
         let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let period = InputPeriod::start(Instant::now());
         let writer = InputWriter {
@@ -93,6 +99,7 @@ impl Input {
             Self {
                 container,
                 copies_audio,
+                audio_names,
                 period,
                 chunks,
             },

@@ -15,6 +15,7 @@ mod frame;
 pub mod fuzzing;
 mod gateway;
 mod input;
+mod jitter;
 mod listener;
 mod outputs;
 mod probe;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 
-use crate::{input::TrackKey, probe::InputTrack};
+use crate::{input::TrackKey, jitter, probe::InputTrack};
 
 /// The height and the kbit/s of each rendition of `--ladder`.
 const LADDER: [(u32, u32); 5] = [
@@ -41,6 +41,7 @@ pub(crate) struct Output {
 /// Returns the outputs for the first video track and each audio track that has media.
 pub(crate) fn plan_outputs(
     tracks: &[InputTrack],
+    audio_names: &[(TrackKey, String)],
     copies_audio: bool,
     encodes_ladder: bool,
 ) -> Result<Vec<Output>> {
@@ -60,13 +61,14 @@ pub(crate) fn plan_outputs(
             index < MAX_AUDIO_TRACK_COUNT,
             "it has over {MAX_AUDIO_TRACK_COUNT} audio tracks"
         );
-        if audio.channels == 0 {
-            tracing::warn!(
+        match audio_names.iter().find(|(key, _)| *key == audio.get_key()) {
+            Some((_, name)) if audio.channels > 0 => {
+                outputs.push(plan_audio(audio, name, copies_audio));
+            }
+            _ => tracing::warn!(
                 "track {} is left out, because it began without usable audio",
                 audio.index
-            );
-        } else {
-            outputs.push(plan_audio(audio, copies_audio, index, &outputs));
+            ),
         }
     }
     for track in tracks
@@ -137,34 +139,21 @@ fn plan_ladder(video: &InputTrack) -> Vec<Output> {
         .collect()
 }
 
-/// A language names a track, so that the name survives a change of the tracks' order.
-fn plan_audio(
-    audio: &InputTrack,
-    copies_audio: bool,
-    audio_index: usize,
-    outputs: &[Output],
-) -> Output {
-    let language = &audio.tags.language;
-    let is_language = language.len() == 3 && language.bytes().all(|byte| byte.is_ascii_lowercase());
-    let mut name = if is_language {
-        format!("audio-{language}")
-    } else {
-        "audio".into()
-    };
-    if outputs.iter().any(|output| output.name == name) {
-        name += &format!("{}", audio_index + 1);
-    }
+fn plan_audio(audio: &InputTrack, name: &str, copies_audio: bool) -> Output {
     let kbit_per_s = (96 * audio.channels).min(384);
     // Any frame in MPEG-TS can change the channels or the sample rate, which CMAF states only once.
     let (treatment, codec_options) = match copies_audio {
         true => ("copied", "-c copy -tag:a mp4a".into()),
         false => (
             "encoded as aac",
-            format!("-af {AUDIO_FILTERS} -c:a aac -b:a {kbit_per_s}k"),
+            format!(
+                "-af {},{AUDIO_FILTERS} -c:a aac -b:a {kbit_per_s}k",
+                jitter::format_filter()
+            ),
         ),
     };
     Output {
-        name,
+        name: name.into(),
         source: audio.get_key(),
         description: format!("{}, {treatment}", audio.codec_name),
         options: format!("-map 0:{} {codec_options} {MUXER_OPTIONS}", audio.index),
@@ -179,7 +168,7 @@ mod tests {
 
     fn list_names(tracks: Value, encodes_ladder: bool) -> Result<Vec<String>> {
         let tracks: Vec<InputTrack> = serde_json::from_value(tracks).unwrap();
-        let outputs = plan_outputs(&tracks, false, encodes_ladder)?;
+        let outputs = plan_outputs(&tracks, &[], false, encodes_ladder)?;
         Ok(outputs.into_iter().map(|output| output.name).collect())
     }
 
@@ -199,22 +188,38 @@ mod tests {
     }
 
     #[test]
-    fn audio_tracks_have_distinct_names_without_text_of_the_sender() {
-        let tracks = ["eng", "eng", "a/b", "", "spa"]
-            .map(|language| json!({"codec_type": "audio", "channels": 2, "tags": {"language": language}}));
-        assert_eq!(
-            list_names(json!(tracks), false).unwrap().join(" "),
-            "audio-eng audio-eng2 audio audio4 audio-spa"
-        );
-    }
-
-    #[test]
     fn aac_is_copied_only_if_the_input_allows_it() {
         let track = json!({"codec_type": "audio", "codec_name": "aac", "channels": 2});
-        let tracks = [serde_json::from_value(track).unwrap()];
+        let tracks: [InputTrack; 1] = [serde_json::from_value(track).unwrap()];
+        let names = [(tracks[0].get_key(), "audio".into())];
         for copies_audio in [true, false] {
-            let outputs = plan_outputs(&tracks, copies_audio, false).unwrap();
+            let outputs = plan_outputs(&tracks, &names, copies_audio, false).unwrap();
             assert_eq!(outputs[0].options.contains("-c copy"), copies_audio);
+        }
+    }
+
+    /// Returns the samples of 5 s of a tone whose frames of 20 ms have the times `expression` in seconds.
+    async fn filter_tone(expression: &str) -> Vec<u8> {
+        let filters = format!(
+            "asetpts='round(({expression})/TB)',{},{AUDIO_FILTERS}",
+            jitter::format_filter()
+        );
+        let mut ffmpeg = crate::engine::build_command("ffmpeg").unwrap();
+        ffmpeg.args(["-f", "lavfi", "-i", "sine=r=8000:d=5:samples_per_frame=160"]);
+        let output = ffmpeg.args(["-af", &filters, "-f", "s16le", "-"]).output();
+        output.await.unwrap().stdout
+    }
+
+    #[tokio::test]
+    async fn silence_replaces_lost_audio_but_no_audio_that_is_stamped_late() {
+        let exact = filter_tone("15+T").await;
+        assert_eq!(exact.len(), 2 * 5 * 8000);
+        for expression in ["15+T+0.05*random(0)", "15+max(T,floor(T)+0.3*gte(T,1))"] {
+            assert!(filter_tone(expression).await == exact, "{expression}");
+        }
+        for loss_ms in [100, 500, 3000] {
+            let samples = filter_tone(&format!("15+T+gte(T,2)*{loss_ms}/1000")).await;
+            assert_eq!(samples.len() - exact.len(), 2 * 8 * loss_ms);
         }
     }
 

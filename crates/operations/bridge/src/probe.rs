@@ -22,13 +22,6 @@ pub(crate) struct InputTrack {
     pub height: u32,
     pub channels: u32,
     pub color_transfer: String,
-    pub tags: Tags,
-}
-
-#[derive(Debug, Default, Deserialize)]
-#[serde(default)]
-pub(crate) struct Tags {
-    pub language: String,
 }
 
 #[derive(Deserialize)]

@@ -79,8 +79,13 @@ impl Run {
         let (tracks, probed_chunks) = probe_input(&mut input)
             .await
             .context("the input is unusable")?;
-        let outputs = plan_outputs(&tracks, input.copies_audio, self.options.encodes_ladder)
-            .context("the input is unusable")?;
+        let outputs = plan_outputs(
+            &tracks,
+            &input.audio_names,
+            input.copies_audio,
+            self.options.encodes_ladder,
+        )
+        .context("the input is unusable")?;
         // Only this user can open the directory, and ffmpeg never sees the ingest token.
         let socket_directory = tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o700))

@@ -1,14 +1,12 @@
 //! Keeps copied AAC in step with its timestamps. Browsers play audio frames back to back, so each
 //! missing frame would move the sound ahead of the picture.
 
-use crate::frame::TICKS_PER_SECOND;
+use crate::{frame::TICKS_PER_SECOND, jitter::JitterFilter};
 
 const SAMPLES_PER_FRAME: i64 = 1024;
 const SAMPLE_RATES: [i64; 13] = [
     96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350,
 ];
-/// Exceeds the jitter of senders that take their timestamps from the wall clock.
-const MAX_ERROR: i64 = TICKS_PER_SECOND * 80 / 1000;
 
 // The syntactic elements of ISO/IEC 14496-3, table 4.85.
 const SINGLE_CHANNEL: u8 = 0;
@@ -23,6 +21,7 @@ pub(super) struct AacTimeline {
     pub silent_frame: Vec<u8>,
     start_time: Option<i64>,
     frame_count: i64,
+    jitter: JitterFilter,
 }
 
 impl AacTimeline {
@@ -47,6 +46,7 @@ impl AacTimeline {
             silent_frame: [&[flags, 1], &encode_silence(elements)[..]].concat(),
             start_time: None,
             frame_count: 0,
+            jitter: JitterFilter::default(),
         })
     }
 
@@ -56,11 +56,12 @@ impl AacTimeline {
         let (start_time, first_index) = (*self.start_time.get_or_insert(time), self.frame_count);
         let to_ticks = |count| count * SAMPLES_PER_FRAME * TICKS_PER_SECOND / self.sample_rate;
         let error = time - start_time - to_ticks(first_index);
-        if error > MAX_ERROR {
+        let should_correct = self.jitter.should_correct(time, error);
+        if should_correct && error > 0 {
             let scaled_duration = SAMPLES_PER_FRAME * TICKS_PER_SECOND;
             self.frame_count += (error * self.sample_rate + scaled_duration / 2) / scaled_duration;
         }
-        self.frame_count += i64::from(error >= -MAX_ERROR);
+        self.frame_count += i64::from(!should_correct || error > 0);
         Vec::from_iter((first_index..self.frame_count).map(|index| start_time + to_ticks(index)))
     }
 }

@@ -218,6 +218,7 @@ impl FlvReader {
         let track = Track {
             id: tag_type.into(),
             is_video,
+            name: "audio".into(),
             header,
             format,
         };

@@ -93,8 +93,8 @@ fn only_a_changed_sequence_header_changes_the_track() {
 fn holes_in_aac_are_filled_and_excess_frames_are_dropped() {
     // At 32 kHz a frame lasts 32 ms.
     let header = b"\xaf\0\x12\x90";
-    let tags =
-        [0, 40, 384, 384, 384, 384, 480].map(|timestamp_ms| (timestamp_ms, b"\xaf\x01f".into()));
+    let tags = [0, 40, 384, 416, 448, 480, 512, 512, 512, 512, 608]
+        .map(|timestamp_ms| (timestamp_ms, b"\xaf\x01f".into()));
     let frames = read_frames(AUDIO_TAG, [&[(0, header.into())], &tags[..]].concat());
     let mut writer = FlvWriter::new(&[frames[0].track.clone()]);
     assert!(writer.fills_audio());
@@ -103,14 +103,26 @@ fn holes_in_aac_are_filled_and_excess_frames_are_dropped() {
 
     let mut expected = b"FLV\x01\x04\0\0\0\x09\0\0\0\0".to_vec();
     write_tag(&mut expected, AUDIO_TAG, 0, header);
-    for index in 0..16 {
+    for index in 0..20 {
         let payload: &[u8] = match index {
-            2..12 => b"\xaf\x01\x20\0\0\0\0\0\x0e",
+            6..16 => b"\xaf\x01\x20\0\0\0\0\0\x0e",
             _ => b"\xaf\x01f",
         };
         write_tag(&mut expected, AUDIO_TAG, index * 32 * TICKS_PER_MS, payload);
     }
     assert_eq!(output, expected);
+}
+
+#[test]
+fn aac_that_is_stamped_late_gets_no_silence() {
+    let mut timeline = AacTimeline::parse(b"\xaf\0\x12\x90").unwrap();
+    for index in 0..100 {
+        // Every 20th frame is 300 ms late, and the next ones have queued behind it.
+        let delayed_ms = (index >= 20).then(|| index / 20 * 640 + 300 + index % 20);
+        let time_ms = (32 * index).max(delayed_ms.unwrap_or(0));
+        let times = timeline.schedule_frame(time_ms * TICKS_PER_MS);
+        assert_eq!(times, [32 * index * TICKS_PER_MS]);
+    }
 }
 
 /// The channel configuration 0 refers to a program config element, which Chromium refuses.

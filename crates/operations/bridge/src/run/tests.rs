@@ -44,7 +44,13 @@ async fn convert_source(
     let mut input = receiver.recv().await.unwrap();
     assert!(!input.copies_audio);
     let (tracks, chunks) = probe_input(&mut input).await.unwrap();
-    let outputs = plan_outputs(&tracks, input.copies_audio, encodes_ladder).unwrap();
+    let outputs = plan_outputs(
+        &tracks,
+        &input.audio_names,
+        input.copies_audio,
+        encodes_ladder,
+    )
+    .unwrap();
     assert!(
         outputs
             .iter()

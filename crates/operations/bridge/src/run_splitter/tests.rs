@@ -27,6 +27,7 @@ fn build_frames(video: Range<i64>, audio: Range<i64>) -> Vec<SentFrame> {
             track: Arc::new(Track {
                 id,
                 is_video: id == VIDEO,
+                name: String::new(),
                 header,
                 format,
             }),

@@ -117,7 +117,7 @@ impl TsReader {
         }
     }
 
-    fn update_streams(&mut self, tracks: Vec<Track>) {
+    fn update_streams(&mut self, mut tracks: Vec<Track>) {
         let is_same = |stream: &ElementaryStream, track: &Track| {
             (stream.track.id, &stream.track.header) == (track.id, &track.header)
         };
@@ -137,6 +137,8 @@ impl TsReader {
         };
         let (video, audio) = (list_ids(true).next(), list_ids(false).collect());
         let mut previous_streams = std::mem::take(&mut self.streams);
+        let previous_tracks = Vec::from_iter(previous_streams.iter().map(|stream| &*stream.track));
+        number_audio_names(&mut tracks, &previous_tracks);
         for track in tracks {
             let stream = (previous_streams.extract_if(.., |stream| is_same(stream, &track))).next();
             self.streams
@@ -146,5 +148,25 @@ impl TsReader {
             stream.finish_last_pes(&mut self.events);
         }
         self.events.push(MediaEvent::Tracks { video, audio });
+    }
+}
+
+/// Adds its position among the audio to each name that another of `tracks` has. A PID keeps its name of
+/// `previous_tracks` for as long as it keeps its language.
+fn number_audio_names(tracks: &mut [Track], previous_tracks: &[&Track]) {
+    let find_previous_name = |track: &Track| {
+        let mut candidates = previous_tracks.iter().filter(|other| !other.is_video);
+        let name = &candidates.find(|other| other.id == track.id)?.name;
+        (name.trim_end_matches(char::is_numeric) == track.name).then(|| name.clone())
+    };
+    let audio_tracks = Vec::from_iter(tracks.iter_mut().filter(|track| !track.is_video));
+    let mut names = Vec::from_iter(audio_tracks.iter().map(|track| find_previous_name(track)));
+    for (index, track) in audio_tracks.into_iter().enumerate() {
+        if names[index].is_none() {
+            let numbered_names = (index + 1..).map(|number| format!("{}{number}", track.name));
+            let mut candidates = std::iter::once(track.name.clone()).chain(numbered_names);
+            names[index] = candidates.find(|name| !names.iter().flatten().any(|used| used == name));
+        }
+        track.name = names[index].clone().unwrap_or_default();
     }
 }

@@ -178,6 +178,7 @@ fn parse_program(mut body: &[u8]) -> Option<Program> {
             Some(is_video) if !is_duplicate(is_video) => program.tracks.push(Track {
                 id: pid,
                 is_video,
+                name: format_audio_name(&descriptors),
                 header: [vec![stream_type], descriptors.concat()].concat().into(),
                 format: Bytes::new(),
             }),
@@ -185,6 +186,18 @@ fn parse_program(mut body: &[u8]) -> Option<Program> {
         }
     }
     Some(program)
+}
+
+/// A language names a track, so that the name survives a change of the tracks' order.
+fn format_audio_name(descriptors: &[&[u8]]) -> String {
+    let language = descriptors.iter().find_map(|descriptor| match descriptor {
+        [LANGUAGE_TAG, 4, code @ .., _audio_type] => str::from_utf8(code).ok(),
+        _ => None,
+    });
+    match language.filter(|code| code.bytes().all(|byte| byte.is_ascii_lowercase())) {
+        Some(language) => format!("audio-{language}"),
+        None => "audio".into(),
+    }
 }
 
 /// Takes a length and the descriptors after it from `bytes`. Each has its tag and its length.

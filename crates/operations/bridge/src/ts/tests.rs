@@ -17,6 +17,7 @@ fn write_stream(stream_type: u8, payloads: &[&[u8]]) -> Vec<u8> {
     let track = Arc::new(Track {
         id: 0,
         is_video: stream_type != AAC,
+        name: String::new(),
         header,
         format,
     });
@@ -29,7 +30,7 @@ fn write_stream(stream_type: u8, payloads: &[&[u8]]) -> Vec<u8> {
             composition_offset: 3,
             payload: payload.to_vec().into(),
         };
-        writer.write_frame(&frame, Some(TIMESTAMP_MODULUS - 1)).1
+        writer.write_frame(&frame, Some(TIMESTAMP_MODULUS - 1))
     }))
 }
 
@@ -194,4 +195,24 @@ fn corrupt_stream_causes_no_panic() {
         &write_stream(H264, &[KEY_FRAME; 4]),
         crate::fuzzing::read_transport_stream,
     );
+}
+
+/// Returns a frame for each of the audio `pids`.
+fn write_audio_packets(pids: &[u8]) -> Vec<u8> {
+    let stream = write_stream(AAC, &[b"frame"]);
+    let packet = &stream[stream.len() - PACKET_BYTES..];
+    Vec::from_iter((pids.iter()).flat_map(|&pid| [&[SYNC_BYTE, 0x40, pid], &packet[3..]].concat()))
+}
+
+#[test]
+fn audio_is_named_by_the_program_table_and_keeps_its_name() {
+    let bytes = [
+        write_tables(&[&[(AAC, 0x41), (AAC, 0x42), (AAC, 0x43)]]),
+        write_audio_packets(&[0x42]),
+        write_tables(&[&[(AAC, 0x43), (AAC, 0x44), (AAC, 0x45)]]),
+        write_audio_packets(&[0x43, 0x44, 0x45]),
+    ];
+    let frames = read_frames(&bytes.concat()).into_iter().flatten();
+    let names = Vec::from_iter(frames.map(|frame| frame.track.name.clone()));
+    assert_eq!(names, ["audio2", "audio3", "audio", "audio4"]);
 }

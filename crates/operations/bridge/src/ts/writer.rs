@@ -46,10 +46,14 @@ impl TsWriter {
         writer
     }
 
-    /// Returns the frame's PID, and its packets.
-    pub fn write_frame(&mut self, frame: &Frame, time: Option<i64>) -> (u16, Bytes) {
-        let index = self.tracks.iter().position(|track| *track == frame.track);
-        let pid = FIRST_TRACK_PID + index.expect("a run has the tracks of its frames") as u16;
+    pub fn get_pid(&self, track: &Track) -> u16 {
+        let index = self.tracks.iter().position(|own| **own == *track);
+        FIRST_TRACK_PID + index.expect("a run has the tracks of its frames") as u16
+    }
+
+    /// Returns the frame's packets.
+    pub fn write_frame(&mut self, frame: &Frame, time: Option<i64>) -> Bytes {
+        let pid = self.get_pid(&frame.track);
         let stream_id = if frame.track.is_video { 0xe0 } else { 0xc0 };
         let mut header = vec![0x80, 0, 0];
         if let Some(time) = time.map(|time| time.max(0)) {
@@ -66,7 +70,7 @@ impl TsWriter {
             &frame.payload,
         ];
         self.write_packets(pid, &pes.concat());
-        (pid, std::mem::take(&mut self.output).into())
+        std::mem::take(&mut self.output).into()
     }
 
     pub(super) fn write_section(&mut self, pid: u16, (table_id, number): (u8, u16), body: &[u8]) {
