@@ -1,16 +1,18 @@
 //! Reads event messages: `emsg` boxes (ISO/IEC 23009-1), and the samples of event tracks (23001-18).
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 
 use crate::{
     CmafError, Fragment, InitSection, Result,
     boxes::{filter_boxes, find_box, get_offset, iterate_boxes},
     movie_fragment::MovieFragment,
+    writer::build_box,
 };
 
 /// The scheme of an event message whose data is a binary SCTE-35 message.
 pub const SCTE35_SCHEME: &str = "urn:scte:scte35:2013:bin";
 const UNKNOWN_DURATION: u32 = u32::MAX;
+const MIN_TIMESCALE: u32 = 1000;
 
 /// One timed event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,6 +114,39 @@ impl EventMessage {
             data: Bytes::copy_from_slice(fields),
         })
     }
+}
+
+/// Returns the fragment `bytes` with version 1 in place of each valid `emsg` box of version 0, if it has
+/// one. Those count from `start_ticks`. Players would count from the start of the segment or the part that
+/// they have loaded, which need not be the encoder's.
+pub(crate) fn convert_relative_events(
+    bytes: &[u8],
+    start_ticks: i64,
+    init: &InitSection,
+) -> Option<Vec<u8>> {
+    let convert_box = |content: &[u8]| {
+        let mut fields = content.strip_prefix(&[0; 4])?;
+        let (scheme, value) = (read_string(&mut fields)?, read_string(&mut fields)?);
+        let [timescale, delta, duration, id] = [(); 4].map(|()| fields.try_get_u32().ok());
+        // A coarse timescale could not express the start.
+        let factor = MIN_TIMESCALE.checked_div(timescale?)?.max(1);
+        let timescale = timescale? * factor;
+        let start = i128::from(start_ticks) * i128::from(timescale) / i128::from(init.timescale);
+        let time = (start + i128::from(delta?) * i128::from(factor)).max(0);
+        let mut content = vec![1, 0, 0, 0];
+        content.put_u32(timescale);
+        content.put_u64(time.try_into().ok()?);
+        content.put_u32(duration?.saturating_mul(factor));
+        content.put_u32(id?);
+        let names = format!("{scheme}\0{value}\0");
+        Some(build_box(b"emsg", &[&content, names.as_bytes(), fields]))
+    };
+    filter_boxes(bytes, "emsg").find_map(convert_box)?;
+    let boxes = iterate_boxes(bytes).map(|(kind, content)| {
+        let converted = (&kind == b"emsg").then(|| convert_box(content)).flatten();
+        converted.unwrap_or_else(|| build_box(&kind, &[content]))
+    });
+    Some(boxes.flatten().collect())
 }
 
 /// Adds `offset_us` to the absolute times of the `emsg` boxes in the fragment `bytes`.

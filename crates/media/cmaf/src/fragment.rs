@@ -96,7 +96,7 @@ impl Fragment {
             duration_ticks: end_ticks.abs_diff(start_ticks),
             sample_count: samples.len() as u64,
             independent: samples[0].is_independent,
-            starts_segment: find_box(&bytes, "styp").is_ok_and(is_segment_type),
+            starts_segment: starts_segment(&bytes),
             sequence_number: read_sequence_number(&bytes),
             samples,
             bytes,
@@ -148,6 +148,10 @@ impl Sample {
     pub fn end_time(&self) -> i64 {
         self.decode_time + i64::from(self.duration)
     }
+}
+
+pub(crate) fn starts_segment(bytes: &[u8]) -> bool {
+    find_box(bytes, "styp").is_ok_and(is_segment_type)
 }
 
 /// CMAF has the brands `cmfs` for a segment, and `cmff` and `cmfl` for the fragments and chunks in one.

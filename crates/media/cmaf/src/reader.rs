@@ -5,8 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::{
-    CmafError, Fragment, InitSection, Result, Sample, fragment::MAX_DURATION_US,
-    movie_fragment::MovieFragment, random_access::correct_flags, writer::write_fragment,
+    CmafError, Fragment, InitSection, Result, Sample,
+    events::convert_relative_events,
+    fragment::{MAX_DURATION_US, starts_segment},
+    movie_fragment::MovieFragment,
+    random_access::correct_flags,
+    writer::write_fragment,
 };
 
 /// A muxer fills a hole in its input by lengthening the sample before it. A sample spans a hole if it
@@ -39,6 +43,8 @@ pub struct FragmentReader {
     newest_ticks: Option<(i64, i64)>,
     /// The declared time and the data of the first sample of each recent fragment.
     recent_samples: VecDeque<(i64, Bytes)>,
+    /// The earliest presentation time of the latest fragment that was marked as the first of a segment.
+    segment_start_ticks: Option<i64>,
 }
 
 impl FragmentReader {
@@ -66,6 +72,8 @@ impl FragmentReader {
     /// - overlaps the end of the previous fragment by whole samples, but by less than 1 s
     /// - has a sample that lasts under 1 µs
     /// - has a sample that spans a hole, which then lies between two fragments
+    /// - has an `emsg` box of version 0, which counts from the encoder's segment if that is marked, and
+    ///   else from this fragment
     ///
     /// The result is empty for a fragment without samples. The reader stays usable after an error.
     pub fn read_fragments(&mut self, bytes: Bytes, init: &InitSection) -> Result<Vec<Fragment>> {
@@ -82,9 +90,22 @@ impl FragmentReader {
         if init.is_video() {
             samples.iter_mut().for_each(correct_flags);
         }
-        if parsed.has_cmaf_layout && !samples.is_empty() && samples == parsed.samples {
+        let times = (samples.iter())
+            .map(|sample| sample.decode_time + i64::from(sample.composition_offset));
+        let start_ticks = times.min();
+        if starts_segment(&bytes) {
+            self.segment_start_ticks = start_ticks;
+        }
+        let converted = (self.segment_start_ticks.or(start_ticks))
+            .and_then(|ticks| convert_relative_events(&bytes, ticks, init));
+        if converted.is_none()
+            && parsed.has_cmaf_layout
+            && !samples.is_empty()
+            && samples == parsed.samples
+        {
             return Ok(vec![Fragment::from_samples(bytes, samples, init)?]);
         }
+        let bytes = converted.map_or(bytes, Bytes::from);
         let groups = samples.chunk_by(|sample, next| {
             sample.end_time() == next.decode_time
                 && sample.description_index == next.description_index

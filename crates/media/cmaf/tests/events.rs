@@ -2,7 +2,8 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use livetier_cmaf::{
-    CmafError, EventMessage, Fragment, InitSection, SCTE35_SCHEME, Splice, SpliceError,
+    CmafError, EventMessage, Fragment, FragmentReader, InitSection, SCTE35_SCHEME, Splice,
+    SpliceError,
 };
 
 const VIDEO: &[u8] = include_bytes!("../demo/video-180p.mp4");
@@ -47,6 +48,37 @@ fn both_versions_of_emsg_give_a_time_that_follows_a_shift() {
             };
             assert_eq!(Vec::from_iter(fragment.iter_events(&init)), [Ok(expected)]);
         }
+    }
+}
+
+#[test]
+fn reader_gives_a_relative_emsg_its_absolute_time() {
+    let relative = encode_fields(&[1, 3, 2, 7]);
+    let (first, init) = prepend_emsg(&[&[0; 4], b"scheme\0one\0", &relative, b"data"]);
+    let [plain_first, fragment] = &Fragment::parse_all(VIDEO, &init).unwrap()[6..8] else {
+        unreachable!();
+    };
+    assert!(plain_first.starts_segment && !fragment.starts_segment);
+    let emsg = &first.bytes[..first.bytes.len() - plain_first.bytes.len()];
+    for (has_segment_start, start_us) in [(true, 2_000_000), (false, 2_333_000)] {
+        let mut reader = FragmentReader::default();
+        if has_segment_start {
+            reader
+                .read_fragments(plain_first.bytes.clone(), &init)
+                .unwrap();
+        }
+        let bytes = [emsg, &fragment.bytes].concat().into();
+        let output = reader.read_fragments(bytes, &init).unwrap().remove(0);
+        assert_eq!(output.bytes[4..9], *b"emsg\x01");
+        assert_eq!(output.samples, fragment.samples);
+        let expected = EventMessage {
+            scheme: "scheme".into(),
+            value: "one".into(),
+            time_us: start_us + 3_000_000,
+            duration_us: Some(2_000_000),
+            data: "data".into(),
+        };
+        assert_eq!(Vec::from_iter(output.iter_events(&init)), [Ok(expected)]);
     }
 }
 
