@@ -43,6 +43,7 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let report_progress = |progress| eprintln!("archived {}", format_progress(progress));
     let progress = archive_stream(&config_path, &options, stop, report_progress).await?;
     let ending = match progress.is_complete {
+        true if progress.lost_segment_count > 0 => "It has the rest of the stream",
         true => "It is complete",
         false if progress.is_interrupted => "A signal has stopped it; run this again to continue",
         false => "The stream continues, and so does the archive if you run this again",
@@ -56,7 +57,7 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         )),
     }?;
     Ok(Outcome::from_success(
-        progress.is_complete || !progress.is_interrupted,
+        (progress.is_complete || !progress.is_interrupted) && progress.lost_segment_count == 0,
     ))
 }
 
@@ -67,8 +68,12 @@ fn format_progress(progress: Progress) -> String {
         bytes,
         ..
     } = progress;
+    let losses = match progress.lost_segment_count {
+        0 => String::new(),
+        count => format!(", and gaps for {count} lost segments"),
+    };
     format!(
-        "{duration_s:.0} s in {segment_count} segments, {:.1} MB",
+        "{duration_s:.0} s in {segment_count} segments, {:.1} MB{losses}",
         bytes as f64 / 1e6
     )
 }

@@ -197,6 +197,20 @@ impl Excerpt {
         }
     }
 
+    /// Returns this excerpt with a gap in place of each of `segments`.
+    pub fn replace_with_gaps(&self, segments: &BTreeSet<(TrackId, u64)>) -> Self {
+        let mut excerpt = self.clone();
+        for (id, track) in self.stream.iter_tracks() {
+            let msns = Vec::from_iter(
+                segments
+                    .range((id, 0)..=(id, u64::MAX))
+                    .map(|&(_, msn)| msn),
+            );
+            excerpt.stream.tracks[usize::from(id)] = track.replace_with_gaps(&msns);
+        }
+        excerpt
+    }
+
     /// Returns an ended stream whose rewind window has all the segments. Its tracks begin together,
     /// because players align the playlists of an ended stream at their starts.
     pub fn to_ended_stream(&self) -> Stream {
@@ -307,6 +321,36 @@ impl Track {
         for segment in msns.clone().filter_map(|msn| later.get_segment(msn)) {
             self.push_segment(segment.clone());
         }
+    }
+
+    /// `msns` is sorted.
+    fn replace_with_gaps(&self, msns: &[u64]) -> Self {
+        let mut track = self.clone();
+        let is_replaced = |msn| msns.binary_search(&msn).is_ok();
+        let mut starts =
+            BTreeMap::from_iter(self.period_starts.iter().map(|start| (start.msn, *start)));
+        track.segments = crate::PagedDeque::default();
+        for mut segment in self.segments.iter().cloned() {
+            let msn = segment.header.msn;
+            let run_start = self.period_starts.iter().rfind(|start| start.msn <= msn);
+            if is_replaced(msn) != msn.checked_sub(1).is_some_and(is_replaced)
+                && let Some(run_start) = run_start
+            {
+                let mut start = SegmentHeader {
+                    init: run_start.init,
+                    ..segment.header
+                };
+                infer_decode_time(&mut start, run_start);
+                starts.entry(msn).or_insert(start);
+            }
+            if is_replaced(msn) {
+                segment.parts.clear();
+                starts.entry(msn).and_modify(|start| start.init = None);
+            }
+            track.segments.push_back(segment);
+        }
+        track.period_starts = starts.into_values().collect();
+        track
     }
 
     /// Returns this track with a gap for each earlier segment of `reference`.

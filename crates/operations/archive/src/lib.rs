@@ -20,12 +20,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     manifests::{DASH_PATH, MULTIVARIANT_PATH, Manifest},
-    media::MediaCopier,
+    media::{LostSegments, MediaCopier},
     origins::OriginClient,
     output::Output,
 };
 
-/// One checksummed frame with the [`Excerpt`] of the whole archive.
+/// One checksummed frame with the [`Excerpt`] of the whole archive, and one with its [`LostSegments`] if it has any.
 const TIMELINE_PATH: &str = "timeline.v3";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// The time after which the copying of an excerpt stops, so that a checkpoint can follow.
@@ -51,7 +51,9 @@ pub struct Progress {
     pub duration_s: f64,
     /// The size of the audio and video.
     pub bytes: u64,
-    /// Whether the stream has ended, and the archive has its last segment.
+    /// The segments of all tracks that are gaps, because no origin had their bytes.
+    pub lost_segment_count: u64,
+    /// Whether the stream has ended, and the archive reaches its last segment.
     pub is_complete: bool,
     /// Whether a signal has stopped the command.
     #[serde(skip)]
@@ -63,6 +65,7 @@ struct Archiver<'a> {
     output: &'a Output,
     /// The segments whose files are written. `None` before the first.
     archived: Option<Excerpt>,
+    lost_segments: &'a LostSegments,
     /// No checkpoint exists, so the first must replace no file.
     is_new: bool,
     /// The epoch of the latest excerpt. A recovery can give the same media another one.
@@ -83,7 +86,8 @@ pub async fn archive_stream(
     let origins = OriginClient::load(config_path, &options.stream)?;
     let describe_output = || format!("cannot use --output {}", options.output);
     let output = Output::open(&options.output).with_context(describe_output)?;
-    let archived = read_timeline(&output, &options.stream)
+    let lost_segments = LostSegments::default();
+    let archived = read_timeline(&output, &options.stream, &lost_segments)
         .await
         .with_context(describe_output)?;
     let mut archiver = Archiver {
@@ -91,6 +95,7 @@ pub async fn archive_stream(
         output: &output,
         is_new: archived.is_none(),
         archived,
+        lost_segments: &lost_segments,
         continued_epoch: None,
         checkpoint: None,
     };
@@ -110,7 +115,11 @@ pub async fn archive_stream(
     })
 }
 
-async fn read_timeline(output: &Output, stream_name: &str) -> Result<Option<Excerpt>> {
+async fn read_timeline(
+    output: &Output,
+    stream_name: &str,
+    lost_segments: &LostSegments,
+) -> Result<Option<Excerpt>> {
     let Some(encoded) = output.read_file(TIMELINE_PATH).await? else {
         for path in [MULTIVARIANT_PATH, DASH_PATH] {
             let existing = output.read_file(path).await?;
@@ -121,8 +130,11 @@ async fn read_timeline(output: &Output, stream_name: &str) -> Result<Option<Exce
         }
         return Ok(None);
     };
-    let archived: Excerpt = decode_frame(&mut &encoded[..])
-        .with_context(|| format!("its {TIMELINE_PATH} is corrupt"))?;
+    let (mut frames, describe_error) = (&encoded[..], || format!("its {TIMELINE_PATH} is corrupt"));
+    let archived: Excerpt = decode_frame(&mut frames).with_context(describe_error)?;
+    if !frames.is_empty() {
+        *lost_segments.lock() = decode_frame(&mut frames).with_context(describe_error)?;
+    }
     let name = &archived.stream.name;
     ensure!(
         **name == *stream_name,
@@ -137,7 +149,12 @@ impl Archiver<'_> {
         options: &ArchiveOptions,
         report_progress: impl Fn(Progress),
     ) -> Result<()> {
-        let mut copier = MediaCopier::new(self.origins, self.output, options.max_bytes_per_s);
+        let mut copier = MediaCopier::new(
+            self.origins,
+            self.output,
+            self.lost_segments,
+            options.max_bytes_per_s,
+        );
         // A complete archive is compared too, because the name may have a new stream.
         loop {
             let new_count = self.copy_excerpt(&mut copier).await?;
@@ -275,6 +292,16 @@ impl Archiver<'_> {
         };
         let mut encoded = Vec::new();
         encode_frame(archived, &mut encoded);
+        let mut lost_segments = self.lost_segments.lock().clone();
+        // A later run requests the others again.
+        lost_segments.retain(|&(id, msn)| {
+            (archived.stream.tracks.get(usize::from(id)))
+                .is_some_and(|track| track.get_segment(msn).is_some())
+        });
+        if !lost_segments.is_empty() {
+            encode_frame(&lost_segments, &mut encoded);
+        }
+        let archived = &archived.replace_with_gaps(&lost_segments);
         let timeline = Manifest {
             path: TIMELINE_PATH.into(),
             content_type: "application/octet-stream",
@@ -312,6 +339,7 @@ impl Archiver<'_> {
                 .flat_map(|track| track.segments().iter())
                 .map(|segment| segment.length())
                 .sum(),
+            lost_segment_count: lost_segments.len() as u64,
             is_complete: stream.ended,
             is_interrupted: false,
         }))

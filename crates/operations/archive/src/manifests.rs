@@ -107,6 +107,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn lost_segment_is_a_gap_in_both_formats() {
+        let upstream = ScriptedUpstream::new();
+        let mut definition = build_definition(1);
+        definition.segment_duration_us = Some(2_000_000);
+        upstream.create_stream("final", definition);
+        for _ in 0..30 {
+            upstream.publish_next_part("final", "v0", "part".into());
+        }
+        let state = upstream.copy_state();
+        let archived = (state.timeline().find_stream("final").unwrap()).copy_excerpt(None, 64);
+        let lost_segments = [1, 2].map(|msn| (livetier_timeline::TrackId(0), msn));
+        let manifests = render_manifests(&archived.replace_with_gaps(&lost_segments.into()));
+        let [playlist, mpd] = [0, 1].map(|index| str::from_utf8(&manifests[index].bytes).unwrap());
+        let counts = ["#EXT-X-GAP", "#EXTINF"].map(|tag| playlist.matches(tag).count());
+        assert_eq!(counts, [2, 5], "{playlist}");
+        let runs = Vec::from_iter(mpd.split("startNumber=\"").skip(1));
+        assert!(
+            matches!(runs[..], [first, second]
+            if first.starts_with('0') && !first.contains(" r=") && second.starts_with('3')),
+            "{mpd}"
+        );
+    }
+
+    #[test]
     fn archive_of_raised_limits_has_the_playlists_that_it_links() {
         let upstream = ScriptedUpstream::new();
         upstream.create_stream("final", build_definition(1));

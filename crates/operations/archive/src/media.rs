@@ -27,7 +27,11 @@ pub(crate) struct MediaCopier<'a> {
     /// The earliest start of the next download.
     next_start: Mutex<Instant>,
     written_sections: BTreeSet<(String, InitId)>,
+    lost_segments: &'a LostSegments,
 }
+
+/// The segments whose bytes no origin has. The archive has gaps in their place.
+pub(crate) type LostSegments = parking_lot::Mutex<BTreeSet<(TrackId, u64)>>;
 
 /// One track, and where its files go.
 #[derive(Clone, Copy)]
@@ -39,13 +43,19 @@ struct TrackOutput<'a> {
 }
 
 impl<'a> MediaCopier<'a> {
-    pub fn new(origins: &'a OriginClient, output: &'a Output, max_bytes_per_s: u64) -> Self {
+    pub fn new(
+        origins: &'a OriginClient,
+        output: &'a Output,
+        lost_segments: &'a LostSegments,
+        max_bytes_per_s: u64,
+    ) -> Self {
         Self {
             origins,
             output,
             max_bytes_per_s,
             next_start: Mutex::new(Instant::now()),
             written_sections: BTreeSet::new(),
+            lost_segments,
         }
     }
 
@@ -77,7 +87,7 @@ impl<'a> MediaCopier<'a> {
         let copy_track = async |(msn, index): (u64, usize)| {
             let target = tracks[index];
             if let Some(segment) = target.track.get_segment(msn).filter(|it| !it.is_gap()) {
-                copier.copy_segment(target, segment).await?;
+                copier.copy_segment(ids[index], target, segment).await?;
             }
             anyhow::Ok(msn + u64::from(index + 1 == tracks.len()))
         };
@@ -121,7 +131,12 @@ impl<'a> MediaCopier<'a> {
             .await
     }
 
-    async fn copy_segment(&self, target: TrackOutput<'_>, segment: &Segment) -> Result<()> {
+    async fn copy_segment(
+        &self,
+        id: TrackId,
+        target: TrackOutput<'_>,
+        segment: &Segment,
+    ) -> Result<()> {
         if let Some(format) = target.definition.get_text_format() {
             return target.write_text_segment(format, segment).await;
         }
@@ -137,6 +152,10 @@ impl<'a> MediaCopier<'a> {
             .origins
             .fetch_segment(&target.definition.name, segment)
             .await?;
+        let Some(bytes) = bytes else {
+            self.lost_segments.lock().insert((id, segment.header.msn));
+            return Ok(());
+        };
         target
             .write_file(MediaFile::Segment(segment.header.msn), false, bytes)
             .await

@@ -32,6 +32,18 @@ pub(crate) struct OriginClient {
     access: Mutex<Arc<OriginAccess>>,
     origin_index: AtomicUsize,
     has_succeeded: AtomicBool,
+    /// The token of the latest success. The origins may not have a newer one yet.
+    accepted_token: Mutex<Option<String>>,
+}
+
+/// Every origin has answered, and none with the right bytes.
+#[derive(Debug)]
+struct LostData;
+
+impl std::fmt::Display for LostData {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("it is lost")
+    }
 }
 
 /// What the configuration and the files that it names provide.
@@ -48,6 +60,8 @@ enum Failure {
     Unavailable(anyhow::Error),
     /// This origin has answered without it, and another may have it.
     Unusable(anyhow::Error),
+    /// This origin has refused the token.
+    Unauthorized(anyhow::Error),
     /// Every origin would answer the same.
     Refused(anyhow::Error),
 }
@@ -60,6 +74,7 @@ impl OriginClient {
             access: Mutex::new(OriginAccess::load(config_path, stream)?.into()),
             origin_index: AtomicUsize::new(0),
             has_succeeded: AtomicBool::new(false),
+            accepted_token: Mutex::default(),
         })
     }
 
@@ -71,11 +86,34 @@ impl OriginClient {
             .await
     }
 
-    /// Returns the bytes of `segment`, each part of which has its checksum.
-    pub async fn fetch_segment(&self, track_name: &str, segment: &Segment) -> Result<Bytes> {
+    /// Returns the bytes of `segment`, each part of which has its checksum, or `None` if no origin has them.
+    pub async fn fetch_segment(
+        &self,
+        track_name: &str,
+        segment: &Segment,
+    ) -> Result<Option<Bytes>> {
         let path = format!("tracks/{track_name}/segments/{}", segment.header.msn);
-        self.fetch_and_parse(&path, |body| verify_segment(segment, &body).map(|()| body))
-            .await
+        let parse = |body: Bytes| verify_segment(segment, &body).map(|()| body);
+        match self.fetch_and_parse(&path, parse).await {
+            Err(error) if error.is::<LostData>() => {
+                tracing::error!("the archive gets a gap: {error:#}");
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Tries the latest token, and then the one that has worked.
+    async fn fetch_body(&self, access: &OriginAccess, url: &str) -> Result<Bytes, Failure> {
+        let accepted_token = self.accepted_token.lock().clone();
+        match (access.fetch_body(url, &access.token).await, accepted_token) {
+            (Err(Failure::Unauthorized(_)), Some(token)) if token != access.token => {
+                access.fetch_body(url, &token).await
+            }
+            (result, _) => {
+                result.inspect(|_| *self.accepted_token.lock() = Some(access.token.clone()))
+            }
+        }
     }
 
     /// Tries the origins in turn. Fails when all have given an unusable answer, twice in a row.
@@ -84,25 +122,33 @@ impl OriginClient {
         path: &str,
         parse: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let (started_at, mut unusable_count) = (Instant::now(), 0);
+        let (started_at, mut unusable_count, mut lost_count) = (Instant::now(), 0, 0);
         let first_index = self.origin_index.load(Ordering::Relaxed);
         for index in first_index.. {
             let access = self.access.lock().clone();
             let url = format!("{}/{path}", access.urls[index % access.urls.len()]);
-            let body = access.fetch_body(&url).await;
-            let error = match body.and_then(|body| parse(body).map_err(Failure::Unusable)) {
+            let body = self.fetch_body(&access, &url).await;
+            let result = body.and_then(|body| parse(body).map_err(Failure::Unusable));
+            lost_count = match result {
+                Err(Failure::Unusable(_)) => lost_count + 1,
+                _ => 0,
+            };
+            let error = match result {
                 Ok(value) => {
                     self.origin_index.store(index, Ordering::Relaxed);
                     self.has_succeeded.store(true, Ordering::Relaxed);
                     return Ok(value);
                 }
                 Err(Failure::Refused(error)) => bail!("{url} answered {error}"),
-                Err(Failure::Unusable(error)) => {
+                Err(Failure::Unusable(error) | Failure::Unauthorized(error)) => {
                     unusable_count += 1;
-                    ensure!(
-                        unusable_count < 2 * access.urls.len(),
-                        "no origin supplies {path}: {url}: {error:#}"
-                    );
+                    if unusable_count >= 2 * access.urls.len() {
+                        let error = anyhow!("no origin supplies {path}: {url}: {error:#}");
+                        return Err(match lost_count == unusable_count {
+                            true => error.context(LostData),
+                            false => error,
+                        });
+                    }
                     error
                 }
                 Err(Failure::Unavailable(error)) => {
@@ -147,8 +193,8 @@ impl OriginAccess {
         })
     }
 
-    async fn fetch_body(&self, url: &str) -> Result<Bytes, Failure> {
-        let response = self.client.get(url).bearer_auth(&self.token).send().await;
+    async fn fetch_body(&self, url: &str, token: &str) -> Result<Bytes, Failure> {
+        let response = self.client.get(url).bearer_auth(token).send().await;
         let response = response.map_err(|error| Failure::Unavailable(error.into()))?;
         let (status, body) = (response.status(), response.bytes().await);
         if status == StatusCode::OK {
@@ -163,7 +209,7 @@ impl OriginAccess {
         let cause = reply["error"].as_str().unwrap_or("no cause given");
         let error = anyhow!("{status}: {cause}");
         Err(match status {
-            StatusCode::UNAUTHORIZED => Failure::Unusable(error),
+            StatusCode::UNAUTHORIZED => Failure::Unauthorized(error),
             _ if status.is_client_error() => Failure::Refused(error),
             _ => Failure::Unavailable(error),
         })
@@ -186,23 +232,27 @@ fn verify_segment(segment: &Segment, mut body: &[u8]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use axum::{Router, routing::get};
+    use axum::{Router, http::HeaderMap, routing::get};
 
     use super::*;
 
     /// Fetches from three origins, of which each replies with the body of the same index, or with 401.
+    /// None has the newest token.
     async fn fetch_from_origins(bodies: [Option<&'static str>; 3]) -> Result<Bytes> {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let mut router = Router::new();
         for (index, body) in bodies.into_iter().enumerate() {
-            let send_reply = async move || body.ok_or(StatusCode::UNAUTHORIZED);
+            let send_reply = async move |headers: HeaderMap| {
+                (body.filter(|_| headers["authorization"] == "Bearer old"))
+                    .ok_or(StatusCode::UNAUTHORIZED)
+            };
             router = router.route(&format!("/{index}/segment"), get(send_reply));
         }
         tokio::spawn(axum::serve(listener, router).into_future());
         let access = OriginAccess {
             client: Client::builder().no_proxy().build().unwrap(),
-            token: String::new(),
+            token: "new".into(),
             urls: Vec::from_iter((0..3).map(|index| format!("http://{address}/{index}"))),
         };
         let origins = OriginClient {
@@ -211,6 +261,7 @@ mod tests {
             access: Mutex::new(access.into()),
             origin_index: AtomicUsize::new(0),
             has_succeeded: AtomicBool::new(true),
+            accepted_token: Mutex::new(Some("old".into())),
         };
         let parse = |body: Bytes| (body == "whole").then_some(body).context("it is too short");
         origins.fetch_and_parse("segment", parse).await
@@ -220,12 +271,11 @@ mod tests {
     async fn request_fails_only_if_no_origin_has_a_usable_answer() {
         let result = fetch_from_origins([None, Some("who"), Some("whole")]).await;
         assert_eq!(result.unwrap(), "whole");
-        let error = fetch_from_origins([None, Some("who"), None]).await;
-        assert!(
-            error
-                .unwrap_err()
-                .to_string()
-                .contains("no origin supplies")
-        );
+        for (last_body, is_lost) in [(None, false), (Some(""), true)] {
+            let result = fetch_from_origins([Some("w"), Some("who"), last_body]).await;
+            let error = result.unwrap_err();
+            assert!(format!("{error:#}").contains("no origin supplies"));
+            assert_eq!(error.is::<LostData>(), is_lost);
+        }
     }
 }

@@ -40,6 +40,9 @@ impl Output {
         match (url.scheme(), url.to_file_path()) {
             ("file", Ok(path)) => Self::open_directory(&path),
             ("s3", _) => {
+                check_credential_source(|name| {
+                    std::env::var_os(name).is_some_and(|value| !value.is_empty())
+                })?;
                 // The server verifies each object against this checksum.
                 let builder = AmazonS3Builder::from_env().with_checksum_algorithm(Checksum::SHA256);
                 let prefix = object_store::path::Path::from_url_path(url.path())?;
@@ -135,6 +138,17 @@ impl Output {
     }
 }
 
+/// The library reads no profile, and would write as the instance's role instead.
+fn check_credential_source(has_variable: impl Fn(&str) -> bool) -> Result<()> {
+    if has_variable("AWS_PROFILE") && !has_variable("AWS_ACCESS_KEY_ID") {
+        bail!(
+            "AWS_PROFILE is not supported; export its keys with `aws configure export-credentials \
+             --format env`, or unset it to use the machine's role"
+        );
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::{Arc, atomic::AtomicUsize};
@@ -143,6 +157,14 @@ mod tests {
     use object_store::RetryConfig;
 
     use super::*;
+
+    #[test]
+    fn profile_without_keys_is_refused() {
+        let is_accepted =
+            |names: &[&str]| check_credential_source(|name| names.contains(&name)).is_ok();
+        assert!(!is_accepted(&["AWS_PROFILE"]));
+        assert!(is_accepted(&[]) && is_accepted(&["AWS_PROFILE", "AWS_ACCESS_KEY_ID"]));
+    }
 
     /// Returns a bucket whose server answers with `statuses` in turn.
     async fn start_bucket(statuses: &'static [u16]) -> Output {
