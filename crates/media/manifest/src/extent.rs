@@ -102,11 +102,13 @@ impl StreamListing {
         let mut first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
         let mut end_msn = boundaries.window.end;
         if let Span::Clip(clip) = request.span {
-            let msns = self.find_clip_msns(track, clip);
-            (first_msn, end_msn) = (msns.start, msns.end);
+            first_msn = self.find_clip_msns(track, clip).start;
+            end_msn = self.find_clip_end_msn(track, clip);
             // The requested part is listed, but another track decides whether the clip has it.
             let is_undecided = end_msn < boundaries.window.end
-                && (request.next_position).is_some_and(|next| !listing.lists_part(next, end_msn));
+                && (end_msn <= first_msn
+                    || (request.next_position)
+                        .is_some_and(|next| !listing.lists_part(next, end_msn)));
             if !has_ended && (is_undecided || listing.next_position()?.msn <= clip.first_msn) {
                 return None;
             }
@@ -141,7 +143,9 @@ impl StreamListing {
             track,
             span: request.span,
             first_msn,
-            first_written_msn: skip_end_msn.min(boundaries.unskippable_msn).max(first_msn),
+            first_written_msn: skip_end_msn
+                .min(boundaries.unskippable_msn.min(end_msn))
+                .max(first_msn),
             first_msn_with_parts,
             has_end_tag,
         })
@@ -157,7 +161,10 @@ impl StreamListing {
     #[inline]
     pub fn has_playlist_ended(&self, track: TrackId, span: Span) -> bool {
         match span {
-            Span::Clip(clip) => self.find_clip_end(track, clip).is_some(),
+            Span::Clip(clip) => (self.find_clip_end(track, clip)).is_some_and(|end_msn| {
+                self.find_undecided_msn(track, span)
+                    .is_none_or(|msn| end_msn <= msn)
+            }),
             _ => self.has_track_ended(track),
         }
     }
@@ -166,9 +173,15 @@ impl StreamListing {
     #[inline]
     pub(crate) fn find_end_msn(&self, extent: Extent) -> u64 {
         match extent.span {
-            Span::Clip(clip) => self.find_clip_msns(extent.track, clip).end,
+            Span::Clip(clip) => self.find_clip_end_msn(extent.track, clip),
             _ => self.get_boundaries(extent.track).window.end,
         }
+    }
+
+    fn find_clip_end_msn(&self, track: TrackId, clip: Clip) -> u64 {
+        let msns = self.find_clip_msns(track, clip);
+        (self.find_undecided_msn(track, Span::Clip(clip)))
+            .map_or(msns.end, |msn| msn.clamp(msns.start, msns.end))
     }
 
     /// Whether most of the playlist is text that is compressed only once.

@@ -19,6 +19,7 @@ mod document;
 mod encryption;
 mod extent;
 mod format;
+mod leading_gaps;
 mod listing;
 mod media_playlist;
 mod multivariant;
@@ -30,7 +31,7 @@ mod subtitles;
 
 pub use clip::{Clip, ClipEnd, ClipError, TimeRange};
 pub use dash::{
-    DASH_DURATION_PARAMETER, DashOptions, DurationRequest, count_replay_periods, get_dash_version,
+    DASH_DURATION_PARAMETER, DashOptions, DurationRequest, get_dash_version, needs_several_periods,
     render_dash_manifest,
 };
 pub use document::{Document, Encoding};

@@ -78,11 +78,19 @@ pub struct TrackListing {
 #[derive(Debug)]
 pub(crate) struct Block {
     entries: Vec<Entry>,
-    pub fragment: OnceLock<Arc<Fragment>>,
-    /// The text of the group that this block begins, if any.
-    pub group_fragment: OnceLock<Arc<Fragment>>,
+    pub text: BlockText,
+    /// The text in which every gap names a substitute, as at the start of a clip.
+    pub leading_text: BlockText,
     /// The piece of a DASH timeline that begins in this block, if any, with the offset of its decode times.
     pub timeline_fragment: OnceLock<(i64, Arc<Fragment>)>,
+}
+
+/// The playlist text of a [`Block`], which all playlists share.
+#[derive(Debug, Default)]
+pub(crate) struct BlockText {
+    pub fragment: OnceLock<Arc<Fragment>>,
+    /// The text of the group that the block begins, if any.
+    pub group_fragment: OnceLock<Arc<Fragment>>,
 }
 
 /// A segment without its parts.
@@ -176,6 +184,11 @@ impl StreamListing {
                 .map(|part| (part.independent && !track.open_gop) || track.kind == TrackKind::Audio)
         });
         flags.min() == Some(true)
+    }
+
+    /// Whether any track is encrypted.
+    pub fn has_encryption(&self) -> bool {
+        self.tracks.iter().any(|track| track.keys.has_encryption())
     }
 
     /// Whether a track lacks retained segments that precede its listed ones.
@@ -449,8 +462,8 @@ impl TrackListing {
             let entries = segments.map(|segment| Entry::from(&*segment)).collect();
             blocks.push(Arc::new(Block {
                 entries,
-                fragment: OnceLock::new(),
-                group_fragment: OnceLock::new(),
+                text: BlockText::default(),
+                leading_text: BlockText::default(),
                 timeline_fragment: OnceLock::new(),
             }));
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use livetier_timeline::{
-    Incarnations, InitId, StreamDefinition, Substitute, TextFormat, TrackDefinition, TrackId,
+    Incarnations, InitId, StreamDefinition, TextFormat, TrackDefinition, TrackId,
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     encryption::{SegmentKey, write_key_tags},
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
-    listing::{Block, Entry, GROUP_LENGTH},
+    listing::{Block, BlockText, Entry, GROUP_LENGTH},
 };
 
 /// Shaka takes parts for the same if their times differ by at most 2 ms, of which dates use 1 ms.
@@ -27,17 +27,11 @@ impl StreamListing {
         let Extent { track, span, .. } = extent;
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
         let (first_msn, next_msn) = (extent.first_msn, extent.first_written_msn);
-        let leading_end_msn = self.find_leading_end_msn(extent);
         let writer = SegmentWriter {
-            tracks: &self.tracks,
-            leading_end_msn,
-            leading_substitutes: match first_msn < leading_end_msn {
-                true => definition.rank_leading_substitutes(track),
-                false => Vec::new(),
-            },
+            stream: self,
+            leading_end_msn: self.find_leading_end_msn(track, span),
             track,
-            encrypted_stream: Some(self)
-                .filter(|_| self.tracks.iter().any(|track| track.keys.has_encryption())),
+            has_encryption: self.has_encryption(),
             incarnations: &self.incarnations,
             definition,
             listing,
@@ -65,7 +59,7 @@ impl StreamListing {
         }
 
         let (end_msn, date_ranges) = (self.find_end_msn(extent), self.render_date_ranges(extent));
-        let [block_index, block_end] = [next_msn.max(leading_end_msn.min(end_msn)), end_msn]
+        let [block_index, block_end] = [next_msn, end_msn]
             .map(|msn| (listing.history).partition_point(|block| block.msns().end <= msn));
         let blocks @ [first, .., last] = &listing.history[block_index..block_end] else {
             writer.write_segments(&mut text, next_msn..end_msn);
@@ -89,18 +83,6 @@ impl StreamListing {
         fragments.extend(date_ranges);
         fragments.push(Fragment::new_stored(trailer));
         Document::from_fragments(fragments)
-    }
-
-    /// Returns the first segment with media, if `extent` is a clip that begins before its track did, and
-    /// else 0. Players would wait for that track, or skip to its first media.
-    fn find_leading_end_msn(&self, extent: Extent) -> u64 {
-        let listing = &self.tracks[usize::from(extent.track)];
-        let is_leading = matches!(extent.span, Span::Clip(_))
-            && (listing.get_entry(extent.first_msn))
-                .is_some_and(|entry| entry.header.init.is_none());
-        let mut runs = listing.iter_runs_from(extent.first_msn);
-        let media = runs.find(|(start, _)| is_leading && start.init.is_some());
-        media.map_or(0, |(start, _)| start.msn)
     }
 }
 
@@ -132,7 +114,10 @@ fn write_trailer(text: &mut String, stream: &StreamListing, extent: Extent) {
     let is_last_part = stream.has_playlist_ended(track, span)
         || matches!(span, Span::Clip(clip) if stream.has_reached_clip_end(track, clip));
     // Shaka would wait for the hinted part instead of loading the substitutes.
-    if !listing.is_substituted() && !is_last_part {
+    if !listing.is_substituted()
+        && !is_last_part
+        && stream.find_undecided_msn(track, span).is_none()
+    {
         let hint =
             MediaName::for_part(&stream.incarnations[usize::from(track)], listing.part_end())
                 .to_hls_name(&stream.definition.tracks[usize::from(track)]);
@@ -175,8 +160,9 @@ struct SegmentWriter<'a> {
     definition: &'a StreamDefinition,
     listing: &'a TrackListing,
     track: TrackId,
-    /// `None` if no track is encrypted.
-    encrypted_stream: Option<&'a StreamListing>,
+    stream: &'a StreamListing,
+    /// Whether any track is encrypted.
+    has_encryption: bool,
     /// For each track of the stream.
     incarnations: &'a [Incarnations],
     /// The first segment of the full playlist.
@@ -184,28 +170,43 @@ struct SegmentWriter<'a> {
     /// The first segment that is not skipped.
     first_written_msn: u64,
     first_msn_with_parts: u64,
-    tracks: &'a [Arc<TrackListing>],
-    /// Gaps before this segment name the first of `leading_substitutes` that has media there.
+    /// The gaps before this segment name a substitute.
     leading_end_msn: u64,
-    leading_substitutes: Vec<TrackId>,
 }
 
 impl SegmentWriter<'_> {
     fn get_entry(&self, msn: u64) -> Option<Entry> {
         let mut entry = self.listing.get_entry(msn)?;
-        if msn < self.leading_end_msn && entry.substitute.is_none() {
-            entry.substitute = self.leading_substitutes.iter().find_map(|&track| {
-                let (start, msns) = self.tracks[usize::from(track)].iter_runs_from(msn).next()?;
-                let init = start.init.filter(|_| msns.contains(&msn))?;
-                Some(Substitute { track, init })
-            });
+        if msn < self.leading_end_msn && entry.is_gap && entry.substitute.is_none() {
+            entry.substitute = self.stream.find_leading_substitute(self.track, msn);
         }
         Some(entry)
     }
 
-    /// Appends the text of `blocks`. None of their segments is the first of the playlist or has parts,
-    /// so the text is the same in every playlist.
+    /// Appends the text of `blocks`. None of their segments is the first of the playlist or has parts, so
+    /// the text is the same in every playlist in which all or none of their gaps are leading ones.
     fn render_blocks(&self, fragments: &mut Vec<Arc<Fragment>>, blocks: &[Arc<Block>]) {
+        let end_msn = self.leading_end_msn;
+        let (leading, mut later) =
+            blocks.split_at(blocks.partition_point(|block| block.msns().end <= end_msn));
+        self.render_shared_blocks(fragments, leading, |block| &block.leading_text);
+        if let [block, rest @ ..] = later
+            && block.msns().start <= end_msn
+        {
+            let mut text = String::new();
+            self.write_segments(&mut text, block.msns());
+            fragments.push(self.listing.recent_fragments.get_or_insert(text));
+            later = rest;
+        }
+        self.render_shared_blocks(fragments, later, |block| &block.text);
+    }
+
+    fn render_shared_blocks(
+        &self,
+        fragments: &mut Vec<Arc<Fragment>>,
+        blocks: &[Arc<Block>],
+        get_text: fn(&Block) -> &BlockText,
+    ) {
         let mut append_text = |fragment: &OnceLock<Arc<Fragment>>, msns| {
             let render_text = || {
                 let mut text = String::new();
@@ -220,11 +221,14 @@ impl SegmentWriter<'_> {
         {
             match group {
                 [first, .., last] if group.len() == GROUP_LENGTH => {
-                    append_text(&first.group_fragment, first.msns().start..last.msns().end);
+                    append_text(
+                        &get_text(first).group_fragment,
+                        first.msns().start..last.msns().end,
+                    );
                 }
                 _ => group
                     .iter()
-                    .for_each(|block| append_text(&block.fragment, block.msns())),
+                    .for_each(|block| append_text(&get_text(block).fragment, block.msns())),
             }
         }
     }
@@ -265,7 +269,7 @@ impl SegmentWriter<'_> {
         {
             self.write_map(text, init);
         }
-        if self.encrypted_stream.is_some() {
+        if self.has_encryption {
             let (key, length) = (self.find_key(entry), text.len());
             write_key_tags(
                 text,
@@ -337,7 +341,7 @@ impl SegmentWriter<'_> {
     fn find_key(&self, entry: Entry) -> Option<SegmentKey<'_>> {
         let (substitute, init) = self.find_init(entry)?;
         let track = substitute.unwrap_or(self.track);
-        (self.encrypted_stream?).find_segment_key(track, init, entry.header.msn)
+        (self.stream).find_segment_key(track, init, entry.header.msn)
     }
 
     fn write_parts(&self, text: &mut String, msn: u64) {

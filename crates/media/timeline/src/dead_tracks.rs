@@ -44,9 +44,27 @@ impl TrackDefinition {
         )
     }
 
+    /// Returns the rank of `other` for the gaps before this track's first media, if it can play there.
+    /// The lowest is best. It uses no measured value, because those change.
+    pub fn rank_leading_substitute(&self, other: &Self) -> Option<impl Ord + use<>> {
+        // The profile and the level of a video codec can change with the initialization section.
+        let has_codec = match self.kind {
+            TrackKind::Video => other.codecs.split('.').next() == self.codecs.split('.').next(),
+            _ => other.codecs == self.codecs,
+        };
+        let [height, other_height] =
+            [self, other].map(|track| track.parse_resolution().unwrap_or_default().1);
+        (other.kind == self.kind && has_codec)
+            .then(|| (self.rank_substitute(other), height.abs_diff(other_height)))
+    }
+
     /// Whether the segments of this track can play in the gaps of `dead`.
     fn can_substitute(&self, dead: &Self) -> bool {
         self.kind == TrackKind::Audio && self.kind == dead.kind && self.codecs == dead.codecs
+    }
+
+    fn rank_substitute(&self, other: &Self) -> impl Ord + use<> {
+        (other.language != self.language, other.get_default_rank())
     }
 }
 
@@ -54,43 +72,42 @@ impl StreamDefinition {
     /// Returns the tracks that can play in the gaps before the first media of the track `id`, best first.
     pub fn rank_leading_substitutes(&self, id: TrackId) -> Vec<TrackId> {
         let get_track = |id: TrackId| &self.tracks[usize::from(id)];
-        let own = get_track(id);
-        // The profile and the level of a video codec can change with the initialization section.
-        let has_codec = |other: &TrackDefinition| match own.kind {
-            TrackKind::Video => other.codecs.split('.').next() == own.codecs.split('.').next(),
-            _ => other.codecs == own.codecs,
-        };
-        let mut ids = Vec::from_iter(self.track_ids());
-        ids.retain(|&id| get_track(id).kind == own.kind && has_codec(get_track(id)));
-        ids.sort_by_key(|&id| {
-            let other = get_track(id);
-            let distance = other.bandwidth.abs_diff(own.bandwidth);
-            (
-                other.language != own.language,
-                other.get_default_rank(),
-                distance,
-            )
-        });
+        let get_rank = |&other: &TrackId| get_track(id).rank_leading_substitute(get_track(other));
+        let mut ids = Vec::from_iter(self.track_ids().filter(|other| get_rank(other).is_some()));
+        ids.sort_by_key(get_rank);
         ids
     }
 }
 
 impl Stream {
-    /// Returns the first segment of the track `id` whose gap must wait, because a possible substitute
-    /// is still writing that segment, or `is_running` and will.
+    /// Returns the first segment of the track `id` whose gap must wait, because the best possible
+    /// substitute is still writing that segment, or `is_running` and will.
     pub fn find_substitute_limit(&self, id: TrackId, is_running: impl Fn(TrackId) -> bool) -> u64 {
         let (index, definitions) = (usize::from(id), &self.definition.tracks);
         let first_msn = self.tracks[index].next_segment_msn().unwrap_or(0);
-        let limits = (self.iter_tracks().zip(definitions))
-            .filter(|&((other, _), definition)| {
+        let mut candidates = Vec::from_iter((self.iter_tracks().zip(definitions)).filter(
+            |&((other, _), definition)| {
                 other != id && definition.can_substitute(&definitions[index])
-            })
-            .filter_map(|((other, track), _)| {
-                let newest = track.segments().back().filter(|newest| !newest.is_gap())?;
-                let is_writing = !newest.closed && newest.header.msn >= first_msn;
-                (is_writing || is_running(other)).then_some(track.next_position()?.msn)
-            });
-        limits.min().unwrap_or(u64::MAX)
+            },
+        ));
+        candidates.sort_by_key(|(_, other)| definitions[index].rank_substitute(other));
+        // Better candidates have complete media for the gaps before `covered_msn`.
+        let (mut limit_msn, mut covered_msn) = (u64::MAX, first_msn);
+        for ((other, track), _) in candidates {
+            let Some((newest, next)) = track.segments().back().zip(track.next_position()) else {
+                continue;
+            };
+            let is_writing = !newest.closed && newest.header.msn >= first_msn;
+            if !newest.is_gap() && (is_writing || is_running(other)) {
+                limit_msn = limit_msn.min(next.msn.max(covered_msn));
+            }
+            if find_init(track, covered_msn).is_some() {
+                let mut starts = track.period_starts().iter();
+                let gap = starts.find(|start| start.msn > covered_msn && start.init.is_none());
+                covered_msn = gap.map_or(next.msn, |gap| gap.msn);
+            }
+        }
+        limit_msn
     }
 
     /// Selects the substitute for the newest segment of the track `id`, which is the gap `msn`.
@@ -103,7 +120,7 @@ impl Stream {
         let substitute = (self.iter_tracks().zip(definitions))
             .filter(|(_, other)| other.can_substitute(dead))
             .filter_map(|((id, track), other)| Some((id, find_init(track, msn)?, other)))
-            .min_by_key(|(_, _, other)| (other.language != dead.language, other.get_default_rank()))
+            .min_by_key(|(_, _, other)| dead.rank_substitute(other))
             .map(|(track, init, _)| Substitute { track, init });
         if let Some(gap) = self.tracks[index].segments.back_mut() {
             gap.substitute = substitute;

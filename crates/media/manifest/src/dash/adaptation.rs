@@ -45,6 +45,12 @@ pub(super) fn write_adaptation_sets(
         );
         for run in set {
             write_representation_start(text, run.definition);
+            // Shaka alone does not ignore a representation with an unknown essential property.
+            if run.is_placeholder {
+                text.push_str(
+                    "    <EssentialProperty schemeIdUri=\"urn:livetier:placeholder\"/>\n",
+                );
+            }
             write_inband_event_streams(text, &stream.definition.tracks[usize::from(run.id)]);
             write_segment_template(fragments, text, stream, period, run, recovery);
             text.push_str("   </Representation>\n");

@@ -78,7 +78,8 @@ pub struct DashOptions<'a> {
 #[derive(Debug)]
 pub(crate) struct RenderedPeriods {
     fragments: Vec<Arc<Fragment>>,
-    count: usize,
+    /// See [`periods::is_continuous`].
+    is_continuous: bool,
     /// The date of the oldest listed segment.
     first_date_us: Option<i64>,
     /// The end of the listed segments, of which the last may still grow.
@@ -128,12 +129,14 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
     Some(Document::from_fragments(fragments))
 }
 
-/// Counts the periods in the static manifest of `stream`. It has none before its end, or while its
-/// history is loading.
-pub fn count_replay_periods(stream: &StreamListing) -> usize {
-    let periods = (stream.ended && !stream.is_missing_history())
-        .then(|| get_periods(stream, Presentation::Replay, Recovery::None));
-    periods.flatten().map_or(0, |periods| periods.count)
+/// Whether a client that reads one period, up to its first gap, can miss media of `stream`. That is unknown
+/// while the history of an ended stream is loading.
+pub fn needs_several_periods(stream: &StreamListing) -> Option<bool> {
+    match stream.ended {
+        true if stream.is_missing_history() => None,
+        true => Some(!get_periods(stream, Presentation::Replay, Recovery::None)?.is_continuous),
+        false => Some(true),
+    }
 }
 
 fn get_periods(
@@ -157,7 +160,7 @@ fn render_periods(
         let period = periods::find_expired_period(stream)?;
         write_period_start(&mut text, stream, &period, None);
         return Some(RenderedPeriods {
-            count: 1,
+            is_continuous: false,
             first_date_us: None,
             end_us: period.end_us(),
             common_end_us: period.end_us(),
@@ -181,7 +184,7 @@ fn render_periods(
     let first_entries =
         (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
     Some(RenderedPeriods {
-        count: periods.len(),
+        is_continuous: periods::is_continuous(stream, &periods),
         first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
         end_us: last.end_us(),
         common_end_us: last.get_common_end_us(),

@@ -50,6 +50,8 @@ pub(super) struct TrackRun<'a> {
     pub msns: Range<u64>,
     /// The duration that a growing segment is listed with.
     pub expected_duration_us: u32,
+    /// The run has no segments, and only Shaka is to see it. See [`add_placeholder_runs`].
+    pub is_placeholder: bool,
 }
 
 /// Returns a number that grows when the audio and video tracks have begun another segment, and at
@@ -126,7 +128,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         Presentation::Live | Presentation::LiveWithoutTimeline => {
             trim_periods(&mut periods);
             if let Some(kind) = lost_kind {
-                add_empty_runs(&mut periods, kind);
+                add_empty_runs(&mut periods, kind, false);
             }
         }
         Presentation::Replay => {
@@ -135,7 +137,34 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
             join_periods(&mut periods);
         }
     }
+    let plays_from_start = presentation == Presentation::Replay || stream.clip.is_some();
+    for kind in [TrackKind::Video, TrackKind::Audio] {
+        // Shaka could not start at a placeholder, and can without that kind.
+        let can_start =
+            !plays_from_start || periods.first().is_some_and(|first| first.has_kind(kind));
+        if can_start && presentation != Presentation::LiveWithoutTimeline {
+            add_placeholder_runs(&mut periods, kind);
+        }
+    }
     periods
+}
+
+/// Shaka plays no period with `kind` if any period lacks it. So each one that precedes a period with it
+/// gets placeholders. See `journal/bugs/ur4-period-without-audio.md`.
+fn add_placeholder_runs(periods: &mut [Period], kind: TrackKind) {
+    let end_index = periods.iter().rposition(|period| period.has_kind(kind));
+    for index in (0..end_index.unwrap_or(0)).rev() {
+        add_empty_runs(&mut periods[index..], kind, true);
+    }
+}
+
+/// Whether `periods` are one period, whose tracks all have the first and the last segment of `stream`.
+pub(super) fn is_continuous(stream: &StreamListing, periods: &[Period]) -> bool {
+    let [period] = periods else { return false };
+    let ranges = (stream.definition.media_track_ids()).map(|id| find_listed_msns(stream, id));
+    let msns = (ranges.filter(|msns| !msns.is_empty()))
+        .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end));
+    (period.tracks.iter()).all(|run| Some(&run.msns) == msns.as_ref())
 }
 
 /// Returns the kind that the first of `periods` lacks because the window or the clip starts in its gaps,
@@ -153,7 +182,7 @@ fn find_lost_kind(stream: &StreamListing, periods: &[Period]) -> Option<TrackKin
 }
 
 /// Gives the first of `periods` the tracks of `kind` from the next one that has any, without segments.
-fn add_empty_runs(periods: &mut [Period], kind: TrackKind) {
+fn add_empty_runs(periods: &mut [Period], kind: TrackKind, is_placeholder: bool) {
     if let [first, later @ ..] = periods
         && !first.has_kind(kind)
         && let Some(msn) = first.tracks.iter().map(|run| run.msns.start).min()
@@ -162,6 +191,7 @@ fn add_empty_runs(periods: &mut [Period], kind: TrackKind) {
         let runs = next.tracks.iter().filter(|run| run.definition.kind == kind);
         first.tracks.extend(runs.map(|run| TrackRun {
             msns: msn..msn,
+            is_placeholder,
             ..*run
         }));
         first.tracks.sort_by_key(|run| run.id);
@@ -322,11 +352,7 @@ fn has_media(track: &TrackListing, msn: u64) -> bool {
 
 fn find_run(stream: &StreamListing, id: TrackId, period_msns: Range<u64>) -> Option<TrackRun<'_>> {
     let listing = &*stream.tracks[usize::from(id)];
-    let listed_msns = match stream.clip {
-        Some(clip) => stream.find_clip_msns(id, clip),
-        None => listing.find_window(stream.definition.window_us()),
-    };
-    let window = intersect_ranges(listed_msns, period_msns);
+    let window = intersect_ranges(find_listed_msns(stream, id), period_msns);
     let mut runs = listing
         .iter_runs_from(window.start)
         .take_while(|(start, _)| start.msn < window.end)
@@ -347,7 +373,15 @@ fn find_run(stream: &StreamListing, id: TrackId, period_msns: Range<u64>) -> Opt
         init: start.init?,
         msns,
         expected_duration_us,
+        is_placeholder: false,
     })
+}
+
+fn find_listed_msns(stream: &StreamListing, id: TrackId) -> Range<u64> {
+    match stream.clip {
+        Some(clip) => stream.find_clip_msns(id, clip),
+        None => stream.tracks[usize::from(id)].find_window(stream.definition.window_us()),
+    }
 }
 
 fn intersect_ranges(first: Range<u64>, second: Range<u64>) -> Range<u64> {

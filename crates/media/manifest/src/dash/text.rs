@@ -13,7 +13,7 @@ pub(super) fn list_text_runs<'a>(
     stream: &'a StreamListing,
     period: &Period<'a>,
 ) -> Vec<TrackRun<'a>> {
-    let runs = period.tracks.iter();
+    let runs = period.tracks.iter().filter(|run| !run.is_placeholder);
     let leading = runs.max_by_key(|run| {
         let is_video = run.definition.kind == TrackKind::Video;
         (is_video, run.msns.end, run.msns.end - run.msns.start)

@@ -1,5 +1,6 @@
 use livetier_manifest::{
     Clip, ClipEnd, Delivery, DurationRequest, MediaFile, Pathway, StreamListing,
+    needs_several_periods,
 };
 use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -692,5 +693,53 @@ fn clips_and_versions_share_the_text_of_long_timelines() {
         let shared = (chunks.iter().zip(&chunk_lists[0]))
             .filter(|(chunk, first)| chunk.as_ptr() == first.as_ptr());
         assert_eq!(shared.count(), 2);
+    }
+}
+
+#[test]
+fn period_without_audio_gets_a_placeholder_once_the_audio_has_returned() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.insert_discontinuity();
+    fixture.publish_segments(&["v0"], 6);
+    fixture.insert_gaps("a0", 108);
+    let list_segment_counts = |listing: &StreamListing| {
+        let periods = parse_periods(listing, false).unwrap().into_iter();
+        Vec::from_iter(periods.map(|period| {
+            Vec::from_iter((period.representations.iter()).map(|track| track.segments.len()))
+        }))
+    };
+    assert_eq!(
+        list_segment_counts(&fixture.extend_listing(0)),
+        [&[2, 2][..], &[6]]
+    );
+    fixture.insert_discontinuity();
+    fixture.publish_segments(&["v0", "a0"], 2);
+    let listing = fixture.extend_listing(0);
+    assert_eq!(list_segment_counts(&listing), [[2, 2], [6, 0], [2, 2]]);
+    let delivery = Delivery::Direct {
+        base_url: String::new(),
+    };
+    let text = render_manifest(&listing, &delivery, false).unwrap();
+    assert_eq!(text.matches("urn:livetier:placeholder").count(), 1);
+    let clip = listing.get_clip_listing(Clip::parse(b"clip-104-110").unwrap());
+    assert_eq!(list_segment_counts(&clip), [&[4][..], &[2, 2]]);
+}
+
+#[test]
+fn clip_that_begins_or_ends_in_gaps_of_the_audio_needs_several_periods() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.publish_segments(&["v0"], 6);
+    fixture.insert_gaps("a0", 108);
+    fixture.publish_segments(&["v0", "a0"], 4);
+    let listing = fixture.extend_listing(0);
+    for (name, expected) in [
+        ("clip-100-105", true),
+        ("clip-105-110", true),
+        ("clip-108-111", false),
+    ] {
+        let clip = listing.get_clip_listing(Clip::parse(name.as_bytes()).unwrap());
+        assert_eq!(needs_several_periods(&clip), Some(expected), "{name}");
     }
 }

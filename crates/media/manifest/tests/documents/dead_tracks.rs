@@ -1,10 +1,13 @@
 //! A dead track is not offered, and its viewers get another track's audio.
 
-use livetier_manifest::{Delivery, Span, render_multivariant_playlist};
-use livetier_timeline::InitId;
+use bytes::Bytes;
+use livetier_manifest::{
+    Clip, Delivery, Encoding, Span, StreamListing, render_multivariant_playlist,
+};
+use livetier_timeline::{InitId, TrackId};
 use serde_json::json;
 
-use crate::fixture::{Fixture, render_playlist};
+use crate::fixture::{Fixture, create_request, render_playlist};
 
 const TRACKS: [&str; 5] = ["a0", "a1", "a2", "v0", "v1"];
 
@@ -137,21 +140,65 @@ fn clip_names_other_tracks_before_the_first_media_of_an_added_one() {
     fixture.add_track("v1");
     fixture.publish_segments(&["v0", "a0", "v1"], 300);
     let listing = fixture.extend_listing(0);
-    let clip = Span::Clip(livetier_manifest::Clip::parse(b"clip-100").unwrap());
+    let clip = Span::Clip(Clip::parse(b"clip-100").unwrap());
     // The rewind playlists share the text of old segments with the clips, and keep their gaps.
     for (span, expected_counts) in [
         (Span::Dvr, [300, 0]),
         (clip, [0, 300]),
         (Span::Dvr, [300, 0]),
     ] {
-        let request = crate::fixture::create_request(span, false);
-        let extent = listing
-            .find_extent(livetier_timeline::TrackId(2), request)
-            .unwrap();
-        let chunks =
-            (listing.get_playlist(extent)).to_chunks(livetier_manifest::Encoding::Identity);
+        let request = create_request(span, false);
+        let extent = listing.find_extent(TrackId(2), request).unwrap();
+        let chunks = (listing.get_playlist(extent)).to_chunks(Encoding::Identity);
         let text = String::from_utf8(chunks.concat()).unwrap();
         let counts = ["#EXT-X-GAP", "0/s"].map(|pattern| text.matches(pattern).count());
         assert_eq!(counts, expected_counts, "{text}");
     }
+}
+
+/// Returns the playlist of the third track for the clip `name`.
+fn render_added_track(listing: &StreamListing, name: &str) -> Option<Vec<Bytes>> {
+    let span = Span::Clip(Clip::parse(name.as_bytes()).unwrap());
+    let extent = listing.find_extent(TrackId(2), create_request(span, false))?;
+    Some((listing.get_playlist(extent)).to_chunks(Encoding::Identity))
+}
+
+#[test]
+fn clip_of_an_added_track_lists_only_complete_substitutes() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 10);
+    fixture.publish_parts("a0", 4);
+    fixture.add_track("v1");
+    fixture.next_position = Some(livetier_timeline::Position { msn: 112, part: 0 });
+    fixture.publish_parts("v1", 1);
+    for substitute_count in [10, 10, 11, 11, 12] {
+        let chunks = render_added_track(&fixture.extend_listing(0), "clip-100").unwrap();
+        let text = String::from_utf8(chunks.concat()).unwrap();
+        let counts =
+            ["../v0/s", "#EXTINF", "#EXT-X-PRELOAD-HINT"].map(|tag| text.matches(tag).count());
+        let hint_count = usize::from(substitute_count == 12);
+        assert_eq!(
+            counts,
+            [substitute_count, substitute_count, hint_count],
+            "{text}"
+        );
+        fixture.publish_parts("v0", 1);
+    }
+}
+
+#[test]
+fn clips_of_an_added_track_share_the_text_of_their_substitutes() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2000);
+    fixture.add_track("v1");
+    fixture.publish_segments(&["v0", "a0", "v1"], 200);
+    let first = render_added_track(&fixture.extend_listing(0), "clip-110").unwrap();
+    fixture.publish_segments(&["v0", "a0", "v1"], 1);
+    let second = render_added_track(&fixture.extend_listing(0), "clip-120").unwrap();
+    let is_new = |chunk: &&Bytes| first.iter().all(|other| other.as_ptr() != chunk.as_ptr());
+    let new_bytes: usize = second.iter().filter(is_new).map(Bytes::len).sum();
+    let text = String::from_utf8(second.concat()).unwrap();
+    assert!(new_bytes < text.len() / 10, "{new_bytes} of {}", text.len());
+    let counts = ["#EXT-X-GAP", "../v0/s", "#EXT-X-MAP"].map(|tag| text.matches(tag).count());
+    assert_eq!(counts, [0, 1985, 2]);
 }

@@ -22,6 +22,8 @@ pub struct Fixture {
     pub received_at_us: i64,
     /// The date that the next published part states.
     pub next_date_us: Option<i64>,
+    /// The position of the next published part, if it skips segments.
+    pub next_position: Option<Position>,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
     listings: Vec<Arc<TrackListing>>,
 }
@@ -67,6 +69,7 @@ impl Fixture {
             decode_offset_us: 0,
             received_at_us: START_DATE_US,
             next_date_us: None,
+            next_position: None,
             listings,
         };
         let definition = serde_json::from_value(definition).unwrap();
@@ -117,8 +120,9 @@ impl Fixture {
                 msn: self.first_msn,
                 part: 0,
             };
-            let position =
-                livetier_sequencer::get_next_position(self.stream(), id).unwrap_or(first);
+            let position = (self.next_position.take())
+                .or(livetier_sequencer::get_next_position(self.stream(), id))
+                .unwrap_or(first);
             let upload = PartUpload {
                 position,
                 part: Part {

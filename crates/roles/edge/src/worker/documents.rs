@@ -6,7 +6,7 @@ use std::time::Duration;
 use livetier_http::{Request, UserAgent};
 use livetier_manifest::{
     Clip, ClipError, DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document,
-    DurationRequest, Encoding, Span, StreamListing, count_replay_periods, get_dash_version,
+    DurationRequest, Encoding, Span, StreamListing, get_dash_version, needs_several_periods,
     parse_identifier, render_dash_manifest, render_multivariant_playlist,
 };
 
@@ -135,13 +135,15 @@ impl DocumentRequest<'_> {
         })
     }
 
-    /// ffmpeg would read only one period of a finished manifest, and report success. It recognizes HLS by
-    /// its content.
+    /// ffmpeg would read only one period, and report success. It recognizes HLS by its content, but
+    /// decrypts only DASH.
     fn redirect_ffmpeg(&self) -> Option<Response> {
         let is_affected = self.request.user_agent == UserAgent::Ffmpeg
             && !is_dash_reload(self.request)
-            && count_replay_periods(self.stream) > 1;
-        let location = is_affected.then(|| format!("dvr.m3u8?{}", self.request.query))?;
+            && (self.stream.ended || !self.stream.has_encryption())
+            && needs_several_periods(self.stream)?;
+        let name = if self.stream.ended { "dvr" } else { "master" };
+        let location = is_affected.then(|| format!("{name}.m3u8?{}", self.request.query))?;
         Some(Response::create_redirect(location.try_into().ok()?))
     }
 

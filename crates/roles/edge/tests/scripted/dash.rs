@@ -181,6 +181,9 @@ async fn ffmpeg_gets_hls_instead_of_a_finished_manifest_with_two_periods(version
             edge.upstream.apply_command(command).unwrap();
         }
         edge.publish_parts(12..24);
+        let request = edge.build_request("/live/final/manifest.mpd");
+        let response = send_request(request.header("user-agent", "Lavf/59.27")).await;
+        assert!(response.text().await.unwrap().contains("/live.m3u8"));
         edge.end_stream();
         let path = "/live/final/manifest.mpd?start=0";
         assert!(edge.fetch_text(path).await.contains(r#"type="static""#));

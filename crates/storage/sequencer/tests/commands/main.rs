@@ -358,6 +358,19 @@ fn gap_of_dead_audio_waits_for_its_trailing_substitute() {
 }
 
 #[test]
+fn gap_of_dead_audio_waits_for_no_track_that_ranks_below_its_substitute() {
+    let mut fixture = Fixture::with_tracks(&["video", "audio", "audio", "audio"], 60);
+    fixture.publish_segments(&[0, 1, 2, 3], 0..1);
+    fixture.publish_segments(&[0, 1, 3], 1..8);
+    for msn in 8..14 {
+        fixture.publish_segments(&[0, 1], msn..msn + 1);
+        fixture.advance_clock(1);
+        let gap = fixture.stream().tracks[2].get_segment(msn);
+        assert!(gap.is_some_and(|gap| gap.substitute.is_some()), "{msn}");
+    }
+}
+
+#[test]
 fn substitute_that_stalls_is_named_only_when_closed_and_with_its_duration() {
     let mut fixture = Fixture::with_tracks(&["video", "audio", "audio"], 60);
     fixture.publish_segments(&[0, 1, 2], 0..1);
