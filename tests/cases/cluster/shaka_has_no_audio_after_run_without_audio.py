@@ -22,7 +22,8 @@ STATE = """(video => ({ position_s: video.currentTime, audio_bytes: video.webkit
 def start_run(cluster, run: str, duration_s: int, missing_kind=None):
     tracks = {"video": f"-map 0:v {H264_OPTIONS} -g 60 -b:v 144k", "audio": "-map 1:a -c:a aac"}
     tracks.pop(missing_kind, None)
-    command = "ffmpeg -v fatal -nostdin -re -f lavfi -i testsrc2=s=256x144:r=30 -re -f lavfi -i sine=r=48000".split()
+    sources = "-re -f lavfi -i testsrc2=s=256x144:r=30 -re -f lavfi -i sine=r=48000"
+    command = f"ffmpeg -v fatal -nostdin {sources}".split()
     for name, options in tracks.items():
         command += f"{options} -t {duration_s} {UNSHIFTED_DASH_MUXER} {TRACK_FILE_NAMES} -http_opts".split()
         command.append(f"headers='Authorization: Bearer {cluster.tokens['ingest']}'")
