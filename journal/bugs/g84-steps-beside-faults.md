@@ -54,19 +54,45 @@ that run may now be published instead. A first version exempted a track whenever
 **Cost.** An append grows by about 80 bytes, and a reply by twice that for each track. A track whose timestamps are over three target durations from the others'
 begins 3.5 s later.
 
-## Result, and what remains
+## One rule in the log
 
-| Seeds that nobody had debugged against, with run names | Failed | Before |
+After those fixes 28 of 40,000 new seeds still failed (from 4,000,000,000), 11 of them with wrong, repeated or lost media. Two gateways could still number the generations
+differently, and each further correction in the gateway had bred another case (2100008387, 4000000805, 4000025786).
+
+So the log no longer trusts the generations. Before it attaches a track, or continues with another source, `run_order.rs` compares the recording with the
+others of the same run by the encoder's numbers. One that precedes a published recording is passed whole. One on the same timeline is passed up to the same time.
+The planner reads the same function. From seed 5,000,000,000 on, the random planner also gets runs with a step back, which the simulation had spared it.
+
+A number in every part was the other option. It needs no comparison of recordings, but costs every part of the window, and stops a stream for good when an encoder restarts
+its numbers. The gateway now reports such a restart, and the rule then rests for that run.
+
+| Seeds | Other causes of wrong media | Fix |
 |---|---|---|
-| 15,000 from 3,400,000,000, with steps and overlaps | 6 | 32 of 15,000 others |
-| 30,000 from 98,000,000, without | 1 | 6 of 50,000 others |
+| 4000005705 | **A confirmed frame was lost.** Its predecessor was declared twice as long, so the next request seemed to adjoin, and was joined into one part. The frame then arrived, and counted as stored because that part spanned its time. | Only a fragment that the spool had when the part was cut counts. The late one is refused. |
+| 5200016571 | A deleted run was published again, after a step back at a gateway without its disk. | All sources of a run have its earliest start. |
+| 2000004264, 4000000794 | An overlap delays the decoding of the next sample, so at a switch between locked encoders it seemed unpublished. | A part states how much earlier its first sample is presented. |
+| 2100002361, 4000029673 | A skip of 1 ms between locked encoders counted as rounding. | The limit is 0.1 ms there. |
+| 3400000466 | A step of one gateway's clock made a locked run seem to trail by 11 s. | The reported step is subtracted. |
+| 4000030720, 4000036683 | When the published run stopped, a locked standby repeated 2 s of audio in a track with another name. | Such a track starts after the others of its kind. |
+| 5000019060, 5000022368 | A last frame that was declared too long closed its segment. The next one began without a key frame, which deferred a discontinuity. | Such a frame predicts no end. |
+| 4000002759, 4000020091 | A jump of 3 s hid that a run with long uploads was steady, so its standby was replayed as a restart. | A jump took no time if the request kept its pace without it. |
+| 5000023824, 5100024182, 120006592 | The same, after a step back, or once the standby's start had expired. | The generations of a run count together, and the stored start counts. |
 
-| Seeds | What happens |
-|---|---|
-| 3400014907, 2000004264 | At a switch between locked encoders, the new one's first sample has been delayed by an overlap, so one frame's time is presented twice. Skipping its whole part would be worse. |
-| 3400012871, 2100002361 | Two locked encoders' frames differ by the 1 ms that counts as rounding, so that skip is not declared. |
-| 3400000466 | After a recovery and a step of the wall clock, two locked runs do not count as one timeline, and 1.6 s of audio are repeated. The cause is not traced. |
-| 2100008387 | Two gateways get the two sides of a step back in different orders during an outage, and a sample is published twice. The exact cause is not traced. |
-| 2000003538 | A crash loses the media around a step back, so nothing shows that the run was steady, and its standby on the same gateway is replayed as a restart. |
-| 2100012415, 2000004025 | A fragment waits in memory at a step for up to 3.5 s, and a crash then loses it. It has had no reply. |
-| 3400014119, 2200005220 | A standby with more tracks takes over late. The cause is not traced. |
+| Seeds | Late or unpublished media | Fix |
+|---|---|---|
+| 4000034695 | **A standby with video never took over,** and the audio paused every 2 s, because an overlap made each key frame seem overdue. | The last sample's start counts, not its end. |
+| 4000010313, 2200005220 | A hole doubled the standby's key frame interval. | Intervals across a hole are ignored. |
+| 4000036279 | A rendition that the new run lacks stayed attached, and dictated the boundaries of the others. | It is detached. |
+| 4000032458, 4000021373, 5000020712 | In a burst across a step back, a track waited twice for 3.5 s, or began in the wrong generation. | It is compared with the tracks that have already stepped. |
+| 5000011885, 5100022733 | The stream's creation waited for a run without a whole segment. | Another run's segments, or 5 s of any track, end the wait. |
+| 4000000961, 4000019888, 4000025567 | The planner acted a few milliseconds before the media that it needed. | It waits for that time. |
+
+Predicting a standby's first key frame interval from the stream's segments would have fixed 3400014119, which resumes 3 ms late. It stopped the stream for 6 s beside a
+standby with rare key frames, so it was undone.
+
+**Tests.** `sample_in_two_sources_of_a_run_is_published_once` and the fourteen after it in the simulation. Their seeds failed before.
+
+**A second change to the checker.** The alternative of property 6 demanded a track whose section had never arrived (2100008219). It now leaves that track out.
+
+**Cost.** A part has one more field, which is empty without an overlap. Locked encoders whose timestamps are rounded to milliseconds can now get a discontinuity at a switch.
+A hole of a run with two gateways, and a restart that lacks video or audio, wait up to 0.25 s longer.

@@ -52,6 +52,7 @@ fn create_append(indices: Range<u64>, previous_end_s: Option<i64>) -> (AppendReq
             section: InitId::compute(SECTION),
             arrived_at_us: 0,
             fragment_duration_us: SECOND_US as u32,
+            presentation_lead_us: 0,
             independent: false,
             starts_segment: false,
             follows_hole: true,

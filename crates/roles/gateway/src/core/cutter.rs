@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use livetier_cmaf::{Fragment, InitSection, MAX_FRAGMENT_BYTES};
+use livetier_cmaf::{Fragment, InitSection, MAX_FRAGMENT_BYTES, MAX_OVERLAP_US};
 use livetier_sequencer::sources::{Fingerprint, SourcePart, StreamLimits};
 use livetier_timeline::{Checksum, InitId};
 
@@ -297,6 +297,8 @@ impl Part {
             }
         };
         let sample = &last.samples[last.samples.len() - 1];
+        let offset = i64::from(first.samples[0].composition_offset) * i64::from(first.independent);
+        let lead_us = first.start_us - self.init.convert_to_us(first.start_ticks + offset);
         let part = SourcePart {
             start_us: first.start_us,
             end_us: last.end_us,
@@ -309,6 +311,7 @@ impl Part {
             section: InitId::compute(&self.init.bytes),
             arrived_at_us: self.arrived_at_us,
             fragment_duration_us: self.fragment_duration_us as u32,
+            presentation_lead_us: lead_us.clamp(0, MAX_OVERLAP_US) as u32,
             independent: first.independent,
             starts_segment: first.starts_segment,
             follows_hole: false,

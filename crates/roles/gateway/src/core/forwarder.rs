@@ -136,6 +136,7 @@ impl Forwarder {
             let mut request = create_request(stream, &id, sources.sources.get(&id), context);
             if let Some((run, generation)) = runs.named.find_generation(&id) {
                 (request.run, request.generation) = (Some(run.into()), generation);
+                request.has_restarted_numbers = runs.named.has_restarted_numbers(run);
             }
             request.tracks.push(append);
             request.complete_at_us = compute_watermark(sources, &request);

@@ -39,6 +39,8 @@ pub(crate) struct Generations {
     initial: i32,
     period: Period,
     tracks: BTreeMap<String, TrackTimeline>,
+    /// A generation has begun without a rising number.
+    pub has_restarted_numbers: bool,
     #[serde(skip)]
     is_changed: bool,
 }
@@ -293,17 +295,24 @@ impl Generations {
             return None;
         }
         let max_distance_us = context.get_max_track_distance_us();
+        let is_distant = |own: Position| {
+            !(own.first_us - max_distance_us..=own.end_us + max_distance_us)
+                .contains(&order.start_us)
+                && (order.delay_us - own.get_delay_us()).abs() > max_distance_us
+        };
         let mut positions = self
             .tracks
             .values()
             .filter_map(|other| other.position)
             .peekable();
-        let has_other_times = positions.peek().is_some()
-            && positions.all(|own| {
-                !(own.first_us - max_distance_us..=own.end_us + max_distance_us)
-                    .contains(&order.start_us)
-                    && (order.delay_us - own.get_delay_us()).abs() > max_distance_us
-            });
+        let has_other_times = positions.peek().is_some() && positions.all(is_distant);
+        let fits_previous_period = self.tracks.values().any(|other| {
+            other.period == period
+                && other.position.is_some_and(is_distant)
+                && other.earlier_spans.last().is_some_and(|earlier| {
+                    earlier.first.1 + earlier.shift_us - max_distance_us <= order.start_us
+                })
+        });
         let track = self.tracks.entry(name.into()).or_insert(TrackTimeline {
             span,
             ..TrackTimeline::default()
@@ -329,7 +338,7 @@ impl Generations {
         let distance_us = order.start_us.abs_diff(period.previous_end_us);
         let is_late = order.start_us < period.previous_end_us
             && distance_us < order.start_us.abs_diff(period.start_us)
-            && distance_us < max_distance_us as u64;
+            && (distance_us < max_distance_us as u64 || fits_previous_period);
         if has_other_times
             && !is_late
             && waited_us < context.get_target_duration_us() + STEP_TIMEOUT_US
@@ -397,9 +406,14 @@ impl Generations {
             Succession::Unproven => is_overdue,
         };
         let is_common = others.clone().all(|(other, own)| {
+            let has_begun_after = !is_forward
+                && is_reordered
+                && own.first_us >= step.key.2 - MAX_STEP_DISTANCE_US
+                && own.end_us < position.end_us - max_distance_us;
             other.period == self.period
-                && other.step.is_some()
-                && (own.end_us - position.end_us).abs() <= max_distance_us
+                && (has_begun_after
+                    || (other.step.is_some()
+                        && (own.end_us - position.end_us).abs() <= max_distance_us))
         });
         // The period takes the encoder's own times from the track that has kept them.
         let has_least_shift = (peers.clone())
@@ -485,6 +499,9 @@ impl Generations {
             }
         };
         let track = self.tracks.get_mut(name).expect("it has had a fragment");
+        self.has_restarted_numbers |= generation != track.span.generation
+            && order.start_us <= position.start_us
+            && order.get_numbers() <= position.get_numbers();
         if (generation, shift_us) != (track.span.generation, old_us) {
             track.earlier_spans.push(Span {
                 last: (position.get_numbers(), position.end_us - old_us),

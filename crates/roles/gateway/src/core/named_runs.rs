@@ -183,6 +183,10 @@ impl NamedRuns {
         Some(&self.runs[self.find_generation(source)?.0].declarations)
     }
 
+    pub fn has_restarted_numbers(&self, name: &str) -> bool {
+        (self.runs.get(name)).is_some_and(|run| run.generations.has_restarted_numbers)
+    }
+
     /// Returns the name of the run of which `source` is a generation, and the number of that.
     pub fn find_generation(&self, source: &str) -> Option<(&str, i32)> {
         if let Some((name, _)) = self.runs.get_key_value(source) {

@@ -54,6 +54,8 @@ pub(crate) struct Uploader {
     needs_part: bool,
     /// The start and the last sample of each part of the latest append.
     sent_parts: Vec<(i64, Fingerprint)>,
+    /// The first fragment that arrived after those parts were cut. An overlap can have hidden that it was missing.
+    unsent_id: FragmentId,
     describer: Describer,
     /// Present if the latest append lay before the recording's end.
     backfill: Option<Backfill>,
@@ -182,10 +184,11 @@ impl Uploader {
                 }
                 break;
             }
-            let evidence = match self.has_appended(status, head) {
-                true => Evidence::Verified,
-                false => verify_head(status, track, spool, running_us)?,
-            };
+            let evidence =
+                match track.get_head() < Some(self.unsent_id) && self.has_appended(status, head) {
+                    true => Evidence::Verified,
+                    false => verify_head(status, track, spool, running_us)?,
+                };
             if evidence != Evidence::Verified {
                 self.needs_part = evidence == Evidence::NeedsPart;
                 break;
@@ -317,6 +320,7 @@ impl Uploader {
             .map(|end_us| Backfill::record_append(self.backfill, end_us, &context.context));
         self.sent_parts =
             Vec::from_iter((append.parts.iter()).map(|part| (part.start_us, part.last_sample)));
+        self.unsent_id = spool.next_id;
         let stored = Some(&status.description).filter(|_| !status.ranges.is_empty());
         (self.describer.fairplay_key_uri).clone_from(&context.context.settings.fairplay_key_uri);
         append.description =

@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};
 
 use properties::{Coverage, Scope, Violation, check_history, prove_first_confusion};
 use rayon::prelude::*;
-use scenario::{FIRST_IRREGULAR_SEED, FIRST_OVERLAPPING_SEED, Scenario};
+use scenario::{FIRST_IRREGULAR_SEED, FIRST_OVERLAPPING_SEED, FIRST_UNORDERED_SEED, Scenario};
 
 const DEFAULT_SEED_COUNT: u64 = 250;
 const SEEDS_VARIABLE: &str = "LIVETIER_SIMULATION_SEEDS";
@@ -151,6 +151,103 @@ fn key_frame_after_an_overlap_starts_a_segment() {
 }
 
 #[test]
+fn sample_in_two_sources_of_a_run_is_published_once() {
+    assert_named_seeds_pass(&[2_100_008_387, 4_000_000_805, 4_000_025_786]);
+}
+
+#[test]
+fn fragment_that_an_overlap_hides_is_not_confirmed_without_being_stored() {
+    assert_named_seeds_pass(&[4_000_005_705]);
+}
+
+/// An overlap has delayed the decoding of the first sample after the switch.
+#[test]
+fn switch_between_locked_runs_repeats_no_frame() {
+    assert_named_seeds_pass(&[
+        2_000_004_264,
+        3_400_014_907,
+        4_000_000_794,
+        4_000_019_528,
+        4_000_024_068,
+        4_000_030_945,
+    ]);
+}
+
+#[test]
+fn switch_between_locked_runs_declares_a_skip_of_one_millisecond() {
+    assert_named_seeds_pass(&[2_100_002_361, 3_400_012_871, 4_000_029_673]);
+}
+
+#[test]
+fn step_of_a_gateway_clock_does_not_unlock_two_runs() {
+    assert_named_seeds_pass(&[3_400_000_466]);
+}
+
+#[test]
+fn locked_run_repeats_no_audio_under_another_track_name() {
+    assert_named_seeds_pass(&[4_000_028_529, 4_000_030_720, 4_000_036_683]);
+}
+
+#[test]
+fn standby_is_no_restart_of_a_run_that_has_jumped_or_stepped() {
+    assert_named_seeds_pass(&[
+        4_000_002_759,
+        4_000_003_135,
+        4_000_020_091,
+        5_000_023_824,
+        5_100_014_004,
+        5_100_024_182,
+    ]);
+}
+
+#[test]
+fn handover_survives_an_overlap_or_a_hole_in_the_standby() {
+    assert_named_seeds_pass(&[
+        2_100_008_219,
+        2_200_005_220,
+        4_000_010_313,
+        4_000_034_695,
+        4_000_036_279,
+        5_000_025_961,
+    ]);
+}
+
+#[test]
+fn overlap_does_not_end_a_segment_before_its_key_frame() {
+    assert_named_seeds_pass(&[5_000_019_060, 5_000_022_368, 5_100_029_260]);
+}
+
+#[test]
+fn track_joins_its_period_in_a_burst_that_spans_a_step() {
+    assert_named_seeds_pass(&[4_000_021_373, 4_000_021_795, 4_000_032_458, 5_000_020_712]);
+}
+
+#[test]
+fn creation_does_not_wait_for_a_run_without_a_whole_segment() {
+    assert_named_seeds_pass(&[5_000_011_885, 5_000_029_719, 5_100_022_733]);
+}
+
+#[test]
+fn media_that_is_about_to_arrive_is_awaited() {
+    assert_named_seeds_pass(&[4_000_000_961, 4_000_019_888, 4_000_025_567]);
+}
+
+#[test]
+fn deleted_run_stays_deleted_after_a_step_back_and_a_lost_disk() {
+    assert_named_seeds_pass(&[5_200_016_571]);
+}
+
+#[test]
+fn standby_whose_start_has_expired_is_no_restart() {
+    assert_named_seeds_pass(&[120_006_592]);
+}
+
+#[test]
+fn log_keeps_the_sources_of_a_run_in_order_under_any_planner() {
+    run_seeds(FIRST_UNORDERED_SEED, true, Scope::All);
+}
+
+#[test]
 #[ignore = "these seeds leave media unpublished, or resume late: see G78 and G84 in docs/known-issues.md"]
 fn known_failures_with_run_names_pass() {
     assert_named_seeds_pass(&[
@@ -158,10 +255,28 @@ fn known_failures_with_run_names_pass() {
         98_000_019,
         1_100_000_722,
         2_000_003_538,
-        2_000_004_264,
-        2_100_008_387,
+        2_000_004_025,
         2_100_012_415,
-        3_400_000_466,
+        3_400_014_119,
+        4_000_001_696,
+        4_000_003_269,
+        4_000_013_945,
+        4_000_021_616,
+        4_000_028_765,
+        5_000_001_432,
+        5_000_020_565,
+        5_000_027_277,
+        5_100_000_852,
+        5_100_003_450,
+        5_100_014_912,
+        5_100_015_147,
+        5_100_019_472,
+        5_100_024_356,
+        5_100_027_262,
+        5_200_011_616,
+        5_200_013_259,
+        5_200_013_565,
+        5_200_015_241,
     ]);
 }
 

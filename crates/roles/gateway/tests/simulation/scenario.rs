@@ -14,6 +14,8 @@ use crate::{
 pub const FIRST_IRREGULAR_SEED: u64 = 1_000_000_000;
 /// From this seed on, those include overlaps, and timestamps that step back.
 pub const FIRST_OVERLAPPING_SEED: u64 = 2_000_000_000;
+/// From this seed on, a random planner too gets the sources of a step back, which only the log keeps in order.
+pub const FIRST_UNORDERED_SEED: u64 = 5_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topology {
@@ -128,6 +130,7 @@ impl Scenario {
             random,
             irregular,
             has_overlaps: seed >= FIRST_OVERLAPPING_SEED,
+            has_unordered_steps: seed >= FIRST_UNORDERED_SEED && has_run_names,
             scenario,
             faults_end_us,
         };
@@ -216,6 +219,7 @@ struct Generator {
     /// Draws the [`Irregularities`] and the ladders, so that the other seeds keep their scenarios.
     irregular: Option<SmallRng>,
     has_overlaps: bool,
+    has_unordered_steps: bool,
     scenario: Scenario,
     /// No fault begins or lasts after this time.
     faults_end_us: i64,
@@ -306,8 +310,9 @@ impl Generator {
             if let Some(random) = self.irregular.as_mut().filter(|_| !run.reuses_name) {
                 add_irregularities(&mut run, random, self.faults_end_us);
             }
-            // A step back makes two sources, which the log must be able to publish in any order.
-            let may_step_back = self.has_overlaps && !self.scenario.has_random_planner;
+
+            let may_step_back = self.has_overlaps
+                && (!self.scenario.has_random_planner || self.has_unordered_steps);
             (run.irregularities.jump_us).take_if(|(_, jump_us)| *jump_us < 0 && !may_step_back);
             (run.irregularities.overlap_interval).take_if(|_| !self.has_overlaps);
             self.scenario.runs.push(Run::new(run));

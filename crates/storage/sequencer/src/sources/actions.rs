@@ -11,6 +11,7 @@ use super::{
     continuation, count_parts,
     publication::{Boundary, Publication, get_next_msn},
     publisher::Publisher,
+    run_order::find_run_position_us,
 };
 use crate::{
     Rejection, RuleVersion,
@@ -80,6 +81,12 @@ impl<'a> StreamEditor<'a> {
                 msn,
             } => {
                 let track = self.find_track(track)?;
+                let passed_us = self.get_publication().and_then(|current| {
+                    find_run_position_us(candidates.sources, &current.source, source_track)
+                });
+                if Some(*start_us) <= passed_us {
+                    return Err(reject("another source of the run has passed the part"));
+                }
                 let mut publisher = self.get_publisher(candidates.sources)?;
                 publisher.attach_track(track, source_track, *start_us, *msn)?;
             }
@@ -250,6 +257,13 @@ impl<'a> StreamEditor<'a> {
             None => None,
         };
         let publication = publication.ok_or_else(|| reject("the source has another timeline"))?;
+        if publication.cursors.values().any(|cursor| {
+            cursor.is_attached
+                && find_run_position_us(candidates.sources, id, &cursor.source_track)
+                    > Some(cursor.last.last_sample.time_us)
+        }) {
+            return Err(reject("another source of the run has passed the position"));
+        }
         self.state.publication = Some(publication);
         self.take_lease(id);
         Ok(())
@@ -342,6 +356,8 @@ impl Publisher<'_, '_> {
                 "the track or the source's track is assigned otherwise",
             ))
         } else if Some(start_us) <= published_us.max(recording.published_until_us)
+            || (!is_continuous
+                && cursor.is_some_and(|cursor| cursor.overlaps_part(recording, &part)))
             || part.arrived_at_us < grid.publication.min_arrival_us
         {
             Err(reject("the stream has passed the part"))

@@ -5,6 +5,7 @@ use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, MAX_TRACKS, validate_nam
 use super::{
     AppendRequest, GatewayReport, MAX_APPEND_EVENTS, MAX_APPEND_PARTS, Numbering, Recording,
     Source, SourceEvent, SourcePart, StreamSources, TrackAppend, recording::is_in_order,
+    run_order::list_run_sources,
 };
 use crate::{
     MAX_STREAMS, Rejection, RuleVersion, Sequencer, dates::DATE_RANGE_US, parts::validate_size,
@@ -48,7 +49,16 @@ impl Sequencer {
             is_stored |= is_accepted;
             is_complete &= is_accepted || append.parts.is_empty();
         }
+        // A gateway that has lost its disk takes a step back for the start of the run.
+        let run_start_us = (request.run.as_ref())
+            .filter(|_| request.generation != 0 && self.rule_version >= RuleVersion::V4)
+            .and_then(|run| {
+                list_run_sources(&entry.sources, run)
+                    .map(|(_, source)| source.started_at_us)
+                    .min()
+            });
         if let Some(source) = entry.sources.get_mut(&request.source) {
+            source.started_at_us = source.started_at_us.min(run_start_us.unwrap_or(i64::MAX));
             // Another gateway may have stored the sender's samples first, with a later start.
             let has_samples =
                 |append: &TrackAppend| !append.parts.is_empty() || append.pending_from_us.is_some();
@@ -62,6 +72,8 @@ impl Sequencer {
             if source.run.is_none() && self.rule_version >= crate::RuleVersion::V4 {
                 (source.run, source.generation) = (request.run.clone(), request.generation);
             }
+            source.has_restarted_numbers |=
+                request.has_restarted_numbers && self.rule_version >= RuleVersion::V4;
             source.continues_stream |= request.continues_stream;
             if !source.gateways.contains(&request.gateway) {
                 source.gateways.insert(request.gateway.clone());
@@ -148,7 +160,7 @@ impl StreamSources {
         let recording = stored.unwrap_or(&mut created);
         if append.parts.is_empty()
             || (is_new && append.description.is_none())
-            || !recording.insert_parts(append, clock_ms, retention_ms)
+            || !recording.insert_parts(append, clock_ms, retention_ms, rule_version)
         {
             return false;
         }

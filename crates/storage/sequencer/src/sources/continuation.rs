@@ -83,6 +83,7 @@ pub(super) fn inherit_publication(
             is_attached: true,
             is_inherited: true,
             rotates_keys: false,
+            needs_exact_start: false,
         };
         cursors.insert(id, cursor);
     }
@@ -185,6 +186,7 @@ fn find_last_part(segment: &Segment, recording: Option<&Recording>) -> Option<(S
         section: segment.header.init?,
         arrived_at_us: 0,
         fragment_duration_us: last.duration_us,
+        presentation_lead_us: 0,
         independent: last.independent,
         starts_segment: false,
         follows_hole: false,

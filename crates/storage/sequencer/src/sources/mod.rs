@@ -22,6 +22,7 @@ mod publication;
 mod publisher;
 mod recording;
 mod retention;
+mod run_order;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -41,7 +41,7 @@ pub struct Numbering {
 }
 
 impl EncoderPosition {
-    fn get_numbers(&self) -> (Option<u64>, u32) {
+    pub(super) fn get_numbers(&self) -> (Option<u64>, u32) {
         (self.segment_number, self.sequence_number)
     }
 

@@ -30,7 +30,7 @@ impl Pack for SourcePart {
             end_us,
             time_us,
             start_us,
-            fragment_duration_us,
+            durations_us,
             section,
         ] = reader.read_fields(predict_fields(previous));
         let [independent, starts_segment, follows_hole] = split_flags(flags);
@@ -45,7 +45,8 @@ impl Pack for SourcePart {
             checksum: reader.read_checksum(),
             section: InitId(section),
             arrived_at_us: arrived_at_us as i64,
-            fragment_duration_us: fragment_duration_us as u32,
+            fragment_duration_us: durations_us as u32,
+            presentation_lead_us: (durations_us >> 32) as u32,
             independent,
             starts_segment,
             follows_hole,
@@ -69,7 +70,7 @@ impl SourcePart {
             delay_time(self.end_us),
             delay_time(self.last_sample.time_us),
             delay_time(self.start_us),
-            self.fragment_duration_us.into(),
+            u64::from(self.presentation_lead_us) << 32 | u64::from(self.fragment_duration_us),
             self.section.0,
         ]
     }
@@ -105,6 +106,7 @@ mod tests {
                 section: InitId(generate_field(6)),
                 arrived_at_us: generate_field(7) as i64,
                 fragment_duration_us: generate_field(8) as u32,
+                presentation_lead_us: generate_field(9) as u32,
                 independent,
                 starts_segment,
                 follows_hole,

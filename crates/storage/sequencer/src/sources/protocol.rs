@@ -13,6 +13,7 @@ use super::{EncoderPosition, Numbering, SourceEvent};
 
 /// The largest number of parts in one [`AppendRequest`].
 pub const MAX_APPEND_PARTS: usize = 256;
+pub(super) const MAX_DERIVED_PREFIX_LENGTH: usize = 47;
 
 /// The only request of a gateway. Without parts it is a status query and a heartbeat. It may be
 /// repeated, delayed and reordered.
@@ -28,6 +29,9 @@ pub struct AppendRequest {
     /// Rises by one each time that the timestamps of `run` go back. The first source that is stored has 0.
     #[serde(skip_serializing_if = "is_default")]
     pub generation: i32,
+    /// The timestamps of `run` have gone back without a rising number, so its numbers do not order its sources.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_restarted_numbers: bool,
     /// The sender's node name.
     pub gateway: String,
     /// The sender's cluster clock.
@@ -126,6 +130,9 @@ pub struct SourcePart {
     /// The longest of the encoder's fragments that have samples in this part.
     #[serde(rename = "d")]
     pub fragment_duration_us: u32,
+    /// The first sample is presented this long before `start_us`, as after an overlap has delayed its decoding.
+    #[serde(rename = "p", default, skip_serializing_if = "is_default")]
+    pub presentation_lead_us: u32,
     /// A decoder can start at the first sample.
     #[serde(rename = "i", default, skip_serializing_if = "is_default")]
     pub independent: bool,
@@ -232,7 +239,7 @@ pub struct TrackStatus {
 
 /// Returns the start of the identifiers that gateways derive from `source`. It leaves room for a hash.
 pub fn format_derived_prefix(source: &str) -> String {
-    format!("{source:.47}.")
+    format!("{source:.MAX_DERIVED_PREFIX_LENGTH$}.")
 }
 
 impl Default for SourceSettings {
@@ -256,5 +263,10 @@ impl SourcePart {
     /// The duration of the part's samples.
     pub fn duration_us(&self) -> i64 {
         self.end_us - self.start_us
+    }
+
+    /// The time that the first sample has in an encoder on the same timeline.
+    pub(super) fn get_presentation_us(&self) -> i64 {
+        self.start_us - i64::from(self.presentation_lead_us)
     }
 }

@@ -16,6 +16,8 @@ pub(super) const MAX_DROPPED_FRAMES_US: i64 = 1_000_000;
 /// An audio segment is closed early only this close to the expected boundary.
 const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
 const MAX_SEARCHED_SEGMENTS: usize = 64;
+/// Covers the rounding of a sample's duration to the ticks of a timescale of 10 kHz or more.
+const TICK_TOLERANCE_US: i64 = 100;
 
 /// The latest selection of a source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,9 @@ pub(super) struct Cursor {
     /// The encoder changes its key at its marks, so audio segments must begin exactly there.
     #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
     pub rotates_keys: bool,
+    /// Another source continues `last` only within [`TICK_TOLERANCE_US`]. Needs [`crate::RuleVersion::V4`].
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub needs_exact_start: bool,
 }
 
 /// What the log does with a track's next part.
@@ -99,6 +104,12 @@ impl Publication {
 }
 
 impl Cursor {
+    /// Whether `last` comes from another source than `recording`, and has presented the start of its `part`.
+    pub fn overlaps_part(&self, recording: &Recording, part: &SourcePart) -> bool {
+        let time_us = self.last.last_sample.time_us;
+        part.get_presentation_us() <= time_us && recording.published_until_us < Some(time_us)
+    }
+
     /// Returns the part after `last`, and whether it decodes directly after `last`.
     pub fn find_next_part<'a>(&self, recording: &'a Recording) -> Option<(&'a SourcePart, bool)> {
         let time_us =
@@ -108,7 +119,11 @@ impl Cursor {
         let follows_last = !part.follows_hole
             && (recording.get_predecessor(index))
                 .is_some_and(|previous| previous.last_sample == self.last.last_sample);
-        let meets_last = (part.start_us - self.last.end_us).abs() <= ROUNDING_TOLERANCE_US
+        let (start_us, tolerance_us) = match self.needs_exact_start {
+            true => (part.get_presentation_us(), TICK_TOLERANCE_US),
+            false => (part.start_us, ROUNDING_TOLERANCE_US),
+        };
+        let meets_last = (start_us - self.last.end_us).abs() <= tolerance_us
             && (part.independent || self.is_inherited);
         let is_continuous = (follows_last || meets_last) && part.section == self.last.section;
         Some((part, is_continuous))
@@ -414,7 +429,12 @@ impl<'a> Grid<'a> {
                 && !self.awaits_video(track, msn + 1)
                 && !self.rotates_keys(track);
         }
-        if self.is_continued_after(msn, part) {
+        // A last sample that is declared too long can reach the boundary, although another precedes that.
+        let get_sample_us = |part: &SourcePart| part.end_us - part.last_sample.time_us;
+        let may_overlap = self.publication.rules.tolerates_overlaps
+            && (self.publication.cursors.get(&track))
+                .is_some_and(|cursor| 2 * get_sample_us(part) > 3 * get_sample_us(&cursor.last));
+        if may_overlap || self.is_continued_after(msn, part) {
             return false;
         }
         let duration_us = i64::from(self.publication.rules.duration_us);

@@ -10,7 +10,7 @@ use super::{
     },
 };
 use crate::{
-    Rejection,
+    Rejection, RuleVersion,
     dates::DATE_RANGE_US,
     editor::{Period, StreamEditor},
     parts::validate_size,
@@ -173,6 +173,7 @@ impl Publisher<'_, '_> {
         }
         let rotates_keys = self.is_rotating_keys((track, &source_track), &part);
         let part_count = count_parts(self.editor.stream(), u64::MAX);
+        let needs_exact_start = self.editor.rule_version >= RuleVersion::V4;
         let publication = self.get_publication_mut();
         publication.part_count = part_count;
         publication.published_at_us = publication.published_at_us.max(part.arrived_at_us);
@@ -182,6 +183,7 @@ impl Publisher<'_, '_> {
             is_attached: true,
             is_inherited: false,
             rotates_keys,
+            needs_exact_start,
         };
         publication.cursors.insert(track, cursor);
         Ok(())

@@ -13,6 +13,7 @@ use super::{
     Fingerprint, Numbering, SourceEvent, SourcePart, SourceSettings, TrackAppend, TrackStatus,
     keys::RecordedKeys,
 };
+use crate::RuleVersion;
 
 /// Two decode times within this distance are equal but for rounding.
 pub(super) const ROUNDING_TOLERANCE_US: i64 = 1000;
@@ -34,6 +35,9 @@ pub struct Source {
     /// See [`super::AppendRequest::generation`].
     #[serde(skip_serializing_if = "livetier_encoding::is_default")]
     pub(super) generation: i32,
+    /// See [`super::AppendRequest::has_restarted_numbers`].
+    #[serde(skip_serializing_if = "livetier_encoding::is_default")]
+    pub(super) has_restarted_numbers: bool,
     pub settings: SourceSettings,
     pub continues_stream: bool,
     /// The gateways that have appended to it.
@@ -169,6 +173,7 @@ impl Recording {
         append: &TrackAppend,
         clock_ms: u64,
         retention_ms: u64,
+        rule_version: RuleVersion,
     ) -> bool {
         let (first, last) = (&append.parts[0], &append.parts[append.parts.len() - 1]);
         let index = self.find_index_after(first.start_us);
@@ -195,8 +200,11 @@ impl Recording {
         );
         let later_parts = Vec::from_iter(self.parts.range(index..).copied());
         self.parts.truncate(index);
-        for part in append.parts.iter().chain(&later_parts) {
-            self.push_part(*part);
+        for mut part in append.parts.iter().chain(&later_parts).copied() {
+            if rule_version < RuleVersion::V4 {
+                part.presentation_lead_us = 0;
+            }
+            self.push_part(part);
         }
         for part in &append.parts {
             let section = self

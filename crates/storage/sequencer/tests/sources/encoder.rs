@@ -162,6 +162,7 @@ impl Encoder {
                     + range_us.end * self.second_us / SECOND
                     + track.delay_us,
                 fragment_duration_us: (end_us - start_us) as u32,
+                presentation_lead_us: 0,
                 independent: is_key_frame || !is_video,
                 starts_segment: is_key_frame && track.has_marks,
                 follows_hole: std::mem::take(&mut follows_hole),

@@ -179,7 +179,7 @@ impl Checker<'_> {
         let roles = rivals.fold(own_roles.clone(), |roles, other| &roles & &other);
         let times_us = (faults_end_us, deadline_us);
         // A gateway may use a section that it has failed to store. If that gives a run a track that `run`
-        // lacks, all tracks of that run may be published instead.
+        // lacks, all tracks of that run whose section has arrived may be published instead.
         let mut alternatives = final_runs.filter(|other| {
             (other.tracks.iter().enumerate()).any(|(index, track)| {
                 !own_roles.contains(track.role)
@@ -189,7 +189,12 @@ impl Checker<'_> {
         let result = self.check_roles_resume(&roles, times_us);
         if result.is_err()
             && alternatives.any(|other| {
-                let roles = BTreeSet::from_iter(other.tracks.iter().map(|track| track.role));
+                let tracks = other
+                    .tracks
+                    .iter()
+                    .zip(&self.input.tracks[other.settings.id]);
+                let decodable = tracks.filter(|(_, input)| !input.section.is_empty());
+                let roles = BTreeSet::from_iter(decodable.map(|(track, _)| track.role));
                 self.check_roles_resume(&roles, times_us).is_ok()
             })
         {

@@ -5,14 +5,20 @@ use livetier_timeline::TrackId;
 use super::Planner;
 use crate::sources::{
     Recording, Source, SourcePart, continuation::find_common_sample, publication::Grid,
+    run_order::find_run_position_us,
 };
 
 /// One encoder's first requests reach two gateways within this time.
 const MAX_TWIN_DISTANCE_US: u64 = 100_000;
 
 impl Planner<'_> {
-    /// Returns the decode time up to which a copy of `source` has published the track `name`.
-    pub(super) fn find_copy_published_us(&self, source: &Source, name: &str) -> Option<i64> {
+    /// Returns the decode time up to which a copy of the source `id`, or its run, has published the track `name`.
+    pub(super) fn find_copy_published_us(
+        &self,
+        id: &str,
+        source: &Source,
+        name: &str,
+    ) -> Option<i64> {
         let end_us = source.tracks.get(name)?.parts.back()?.end_us;
         let times_us = self.recent_sources.values().filter_map(|other| {
             let published_us = other.tracks.get(name)?.published_until_us?;
@@ -23,13 +29,15 @@ impl Planner<'_> {
                 || (is_near && has_same_samples(source, other)))
             .then_some(published_us)
         });
-        times_us.max()
+        times_us
+            .max()
+            .max(find_run_position_us(&self.inputs.entry.sources, id, name))
     }
 
     /// Whether a copy of `source` has published what would follow the cursor of an attached track.
-    pub(super) fn would_repeat_copy(&self, grid: Grid, source: &Source) -> bool {
+    pub(super) fn would_repeat_copy(&self, grid: Grid, id: &str, source: &Source) -> bool {
         grid.publication.cursors.values().any(|cursor| {
-            let published_us = self.find_copy_published_us(source, &cursor.source_track);
+            let published_us = self.find_copy_published_us(id, source, &cursor.source_track);
             cursor.is_attached && published_us > Some(cursor.last.last_sample.time_us)
         })
     }

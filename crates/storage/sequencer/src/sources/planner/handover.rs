@@ -45,11 +45,8 @@ impl Planner<'_> {
         let stored_us = (video.iter_key_frames_us()).take_while(|&time_us| time_us >= from_us);
         let stored_us = stored_us.last();
         let key_frame_us = stored_us.or_else(|| {
-            let (latest_us, intervals_us) = (
-                video.iter_key_frames_us().next()?,
-                better.measure_key_frame_intervals(),
-            );
-            let interval_us = intervals_us.into_iter().max()?;
+            let latest_us = video.iter_key_frames_us().next()?;
+            let interval_us = better.measure_key_frame_intervals().into_iter().max()?;
             let count = (from_us - latest_us + interval_us - 1) / interval_us;
             (self.is_key_frame_near(better, self.inputs.max_segment_us))
                 .then_some(latest_us + count * interval_us)
@@ -78,25 +75,34 @@ impl Planner<'_> {
             let limits = StreamLimits::from(&*self.stream.definition);
             intervals_us.push(limits.segment_duration_us.into());
         }
-        let range_us = -FRAME_TOLERANCE_US..=duration_us.min(self.inputs.max_segment_us);
-        (intervals_us.iter())
-            .any(|interval_us| range_us.contains(&(key_frame_us + interval_us - newest.end_us)))
+        // The last sample can be declared too long.
+        let earliest_us = newest
+            .last_sample
+            .time_us
+            .min(newest.end_us - FRAME_TOLERANCE_US);
+        let range_us =
+            earliest_us + 1..=newest.end_us + duration_us.min(self.inputs.max_segment_us);
+        (intervals_us.iter()).any(|interval_us| range_us.contains(&(key_frame_us + interval_us)))
     }
 }
 
 impl Source {
-    fn find_leading_video(&self) -> Option<&Recording> {
+    pub(super) fn find_leading_video(&self) -> Option<&Recording> {
         let (_, recording) = self.find_leading_track()?;
         (recording.description.kind == TrackKind::Video).then_some(recording)
     }
 
-    /// Returns the times between the latest key frames of the first video track.
+    /// Returns the times between the latest key frames of the first video track, without those that span a hole.
     pub(super) fn measure_key_frame_intervals(&self) -> Vec<i64> {
-        let times_us =
-            (self.find_leading_video().into_iter()).flat_map(Recording::iter_key_frames_us);
-        let times_us = Vec::from_iter(times_us.take(KEY_FRAME_INTERVAL_COUNT + 1));
-        let pairs_us = times_us.array_windows();
-        Vec::from_iter(pairs_us.map(|[later_us, earlier_us]| later_us - earlier_us))
+        let parts = (self.find_leading_video().into_iter())
+            .flat_map(|video| video.parts.iter().rev().take(MAX_SEARCHED_PARTS));
+        let mut later_us = None;
+        let intervals_us = parts.filter_map(|part| {
+            let next_us = part.independent.then(|| later_us.replace(part.start_us));
+            later_us.take_if(|_| part.follows_hole);
+            Some(next_us?? - part.start_us)
+        });
+        intervals_us.take(KEY_FRAME_INTERVAL_COUNT).collect()
     }
 }
 

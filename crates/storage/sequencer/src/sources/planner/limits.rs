@@ -131,6 +131,13 @@ impl Inputs<'_> {
         let is_abandoned = !self.is_reconnecting()
             && !self.has_reporting_gateway(source)
             && self.has_successor(source);
+        // Another run's segments make it needless to wait for the first of this one.
+        let others = sources
+            .values()
+            .filter(|other| !std::ptr::eq(**other, source));
+        let other_us = (others
+            .filter_map(|other| measure_segment_duration(other, 0, Cadence::get_steady_us)))
+        .max();
         let mut intervals_us = Vec::new();
         for recording in recordings() {
             let (first, last) = recording.parts.front().zip(recording.parts.back())?;
@@ -141,19 +148,22 @@ impl Inputs<'_> {
                 continue;
             }
             let cadence = Cadence::measure(recording);
-            let limit_us = match cadence.is_marked || recording.description.kind == TrackKind::Video
+            let is_short = match cadence.is_marked || recording.description.kind == TrackKind::Video
             {
-                true if recording.has_hole() => INPUT_TIMEOUT_US,
-                true => MAX_SEGMENT_US,
-                false => DEFAULT_SEGMENT_US,
+                true if recording.has_hole() => {
+                    recordings().all(|track| track.is_shorter_than(INPUT_TIMEOUT_US))
+                }
+                true => recording.is_shorter_than(MAX_SEGMENT_US),
+                false => recording.is_shorter_than(DEFAULT_SEGMENT_US),
             };
             let timeout_us = INPUT_TIMEOUT_US.max(2 * self.get_track_interval_us(recording));
             match cadence.get_median_us() {
-                None if last.end_us - first.start_us < limit_us
+                None if is_short
                     && !self.has_waited(source, last.arrived_at_us, timeout_us)
                     && source.get_last_arrival_us()
                         < Some(last.arrived_at_us + timeout_us * 3 / 5)
-                    && !self.has_successor(source) =>
+                    && !self.has_successor(source)
+                    && other_us.is_none() =>
                 {
                     return None;
                 }
@@ -163,7 +173,7 @@ impl Inputs<'_> {
         let all_recordings = sources.values().flat_map(|other| other.tracks.values());
         let part_us = all_recordings.filter_map(measure_part_duration).max()?;
         // The few fragments of an aborted run must not set limits that the next run exceeds.
-        let (segment_us, part_us) = match intervals_us.into_iter().max() {
+        let (segment_us, part_us) = match intervals_us.into_iter().max().or(other_us) {
             Some(interval_us) => (interval_us, part_us),
             None if part_us > DEFAULT_PART_US * 5 / 4
                 && recordings().all(|track| track.parts.len() == 1) =>
@@ -206,6 +216,13 @@ impl Inputs<'_> {
         let end_us = source.get_last_arrival_us().unwrap_or(0) + self.get_interval_us(source);
         (self.entry.arrival_index.last())
             .is_some_and(|(time_us, _)| *time_us > end_us + TRACK_DISCOVERY_US)
+    }
+}
+
+impl Recording {
+    fn is_shorter_than(&self, duration_us: i64) -> bool {
+        (self.parts.front().zip(self.parts.back()))
+            .is_none_or(|(first, last)| last.end_us - first.start_us < duration_us)
     }
 }
 
@@ -261,6 +278,8 @@ impl Planner<'_> {
         let current_us = i64::from(rules.duration_us);
         let segment_us = measure_segment_duration(source, current_us, Cadence::get_steady_us)
             .filter(|time_us| (time_us - current_us).abs() > FRAME_TOLERANCE_US)
+            // Without video, the boundaries that the audio has passed are predicted from the current duration.
+            .filter(|_| grid.has_attached_video() || !grid.has_video())
             .unwrap_or(current_us);
         // Players hold back three part targets, which must cover the time between two uploads.
         let fragment_us = (source.tracks.values())

@@ -71,8 +71,11 @@ impl Planner<'_> {
         let (next, _) = cursor.find_next_part(recording)?;
         let is_audio = grid.get_kind(track) == TrackKind::Audio;
         let mut parts = (recording.parts).range(recording.find_index_after(next.start_us - 1)..);
-        let part =
-            parts.find(|part| part.independent && (!is_audio || part.end_us > key_frame_us))?;
+        let part = parts.find(|part| {
+            part.independent
+                && !cursor.overlaps_part(recording, part)
+                && (!is_audio || part.end_us > key_frame_us)
+        })?;
         let is_aligned = match is_audio {
             // A run that has begun since then is a restart, all of whose audio is published.
             true => part == next || !next.follows_hole,

@@ -80,11 +80,7 @@ impl Planner<'_> {
                     };
                     breaks.push_action(track, action);
                 }
-                // A source that has replaced another can deliver the track later, under another name.
-                None if (grid.publication.cursors.get(&track).zip(mapped)).is_some_and(
-                    |(cursor, (name, _))| cursor.is_attached && cursor.source_track != name,
-                ) =>
-                {
+                None if self.is_abandoned(grid, track, source, mapped.map(|(name, _)| name)) => {
                     let action = Action::Detach {
                         track: self.get_track_name(track),
                         has_discontinuity: false,
@@ -106,10 +102,37 @@ impl Planner<'_> {
             .or_else(|| self.plan_new_period(grid, source, &tracks))
     }
 
+    /// Whether `track` is still attached to a track of an earlier source, which `source` calls `name` or lacks.
+    fn is_abandoned(
+        &self,
+        grid: Grid,
+        track: TrackId,
+        source: &Source,
+        name: Option<&str>,
+    ) -> bool {
+        let cursor = grid.publication.cursors.get(&track);
+        cursor
+            .filter(|cursor| cursor.is_attached)
+            .is_some_and(|cursor| match name {
+                Some(name) => cursor.source_track != name,
+                // The other renditions could resume only at the boundaries of this one.
+                None => {
+                    let first_at_us = source.get_first_arrival_us().unwrap_or(0);
+                    source.tracks.contains_key(&cursor.source_track)
+                        || (grid.get_kind(track) == TrackKind::Video
+                            && !cursor.is_inherited
+                            && source.find_leading_video().is_some()
+                            && self
+                                .inputs
+                                .has_waited(source, first_at_us, TRACK_DISCOVERY_US))
+                }
+            })
+    }
+
     /// Whether another gateway of the run may still deliver what is missing before `part`.
     fn awaits_copy(&self, source: &Source, part: &SourcePart) -> bool {
-        let is_forwarding =
-            source.gateways.len() > 1 && self.inputs.get_watermark_us(source) < part.arrived_at_us;
+        let is_forwarding = source.gateways.len() > 1
+            && self.inputs.get_watermark_us(source) < part.arrived_at_us + GAP_DELAY_US;
         // After a recovery, the log may not know yet which gateways have the run.
         let reports = self.inputs.entry.gateways.values();
         let is_returning = self.inputs.is_reconnecting()
@@ -283,7 +306,7 @@ impl Planner<'_> {
             recording.published_until_us,
             Some(earliest_us.max(recording.codec_start_us) - 1),
             self.find_failed_attachment_us(&publication.source, name),
-            self.find_copy_published_us(source, name),
+            self.find_copy_published_us(&publication.source, source, name),
             (!is_first).then(|| grid.get_boundary(next_msn) - 2 * duration_us),
         ];
         let index = recording.find_index_after(passed_us.into_iter().max().flatten()?);
@@ -293,6 +316,7 @@ impl Planner<'_> {
         let parts = recording.parts.range(index..).take(MAX_SEARCHED_PARTS);
         let mut parts = parts.filter(|part| {
             part.arrived_at_us >= publication.min_arrival_us
+                && !cursor.is_some_and(|cursor| cursor.overlaps_part(recording, part))
                 && (earliest_us == 0 || part.start_us.midpoint(part.end_us) > publication.start_us)
         });
         parts.find_map(|part| {

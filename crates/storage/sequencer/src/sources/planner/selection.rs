@@ -23,6 +23,8 @@ use crate::{
 
 /// Decode times from the Unix epoch are used as DASH dates only this close to the leader's clock.
 const MAX_EPOCH_OFFSET_US: i64 = 10_000_000;
+/// The requests in which an encoder sends one segment of all tracks arrive within this time.
+const TRACK_DELAY_US: i64 = 50_000;
 
 /// How a source relates to the published media.
 #[derive(Clone, Copy, PartialEq)]
@@ -169,6 +171,23 @@ impl<'a> Planner<'a> {
         let mapped = self.list_mapped_tracks(source, None);
         let mut tracks = self.stream.iter_media_tracks();
         let is_complete = tracks.all(|(id, track)| mapped.contains_key(&id) || has_gap(track));
+        // The run may add the kind of track that the stream lacks, and start that one first. Or its next
+        // request can bring the resolution that another track seems to have replaced.
+        let has_same_resolutions = mapped.iter().all(|(&track, (_, recording))| {
+            self.stream.definition.tracks[usize::from(track)].resolution
+                == recording.description.resolution
+        });
+        let first_parts = source
+            .tracks
+            .values()
+            .filter_map(|track| track.parts.front());
+        let newest_track_at_us = first_parts
+            .map(|part| part.arrived_at_us)
+            .max()
+            .unwrap_or(0);
+        let has_both_kinds = [TrackKind::Video, TrackKind::Audio].iter().all(|kind| {
+            (source.tracks.values()).any(|recording| recording.description.kind == *kind)
+        });
         let is_stuck =
             |earlier: &Source| inputs.clocks.now_us - earlier.appended_at_us > STUCK_BACKLOG_US;
         let mut earlier_sources = (self.recent_sources.values().copied())
@@ -201,6 +220,8 @@ impl<'a> Planner<'a> {
                 || inputs.has_waited(source, last_at_us, inputs.get_timeout_us(source, source)))
             && !inputs.awaits_unknown_gateway(first_at_us)
             && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
+            && ((has_both_kinds && has_same_resolutions)
+                || inputs.has_waited(source, newest_track_at_us, TRACK_DELAY_US))
     }
 
     fn select_source(&self, start: &Start) -> Decision {
@@ -323,16 +344,24 @@ impl<'a> Planner<'a> {
         let mut published = self
             .list_recent_sources()
             .filter(|(_, other)| !other.is_unpublished());
-        let is_overlapped = |later: &Source| {
-            (self.recent_sources.values())
-                .any(|earlier| earlier.has_stepped_back_during(later, source))
+        let is_overlapped = |one: &Source| {
+            self.recent_sources.values().any(|other| {
+                other.has_stepped_back_during(one, source)
+                    || one.has_stepped_back_during(other, source)
+            })
         };
+        // Another run has taken over from this one, which has then stepped back.
+        let is_generation = |other: &Source| source.compare_generations(other).is_some();
+        let is_interrupted = previous.is_some_and(|previous| !is_generation(previous))
+            && (self.recent_sources.values())
+                .any(|other| is_generation(other) && !other.is_unpublished());
         let is_shared = |previous: &Source| !previous.gateways.is_disjoint(&source.gateways);
         if previous.is_some_and(|previous| {
             std::ptr::eq(previous, source) || self.is_interchangeable(previous, source)
         }) {
             Relation::SameTimeline
         } else if source.is_unpublished()
+            && !is_interrupted
             && (source.started_at_us >= self.get_published_at_us(source)
                 || (previous.is_some_and(is_shared)
                     && published
@@ -359,17 +388,25 @@ impl<'a> Planner<'a> {
             _ => None,
         });
         let mut passed_us = (recording.published_until_us)
-            .max(self.find_copy_published_us(source, name))
+            .max(self.find_copy_published_us(id, source, name))
             .max(failed_starts_us.flatten().max())
             .max(Some(recording.codec_start_us - 1));
+        let mut cursors = Vec::new();
         if let (Relation::SameTimeline, Some(old)) = (relation, publication) {
             let cursor = match target {
                 Target::Existing(track) => old.cursors.get(track),
                 Target::New(_) | Target::Refused(_) => None,
             };
-            let published_us = cursor.map(|cursor| cursor.last.last_sample.time_us);
+            // Another run can have had the same content in a track with another name.
+            let is_renamed = old.source != id && !cursor.is_some_and(|cursor| cursor.is_attached);
+            let peers = old.cursors.iter().filter(|(track, _)| {
+                let kind = self.stream.definition.tracks[usize::from(**track)].kind;
+                is_renamed && kind == recording.description.kind
+            });
+            cursors.extend(peers.map(|(_, cursor)| cursor).chain(cursor));
+            let times_us = cursors.iter().map(|cursor| cursor.last.last_sample.time_us);
             passed_us = passed_us
-                .max(published_us)
+                .max(times_us.max())
                 .max(Some(get_passed_us(self.stream, old)));
         }
         let mut min_arrival_us =
@@ -397,6 +434,9 @@ impl<'a> Planner<'a> {
         (first_index..recording.parts.len()).find(|&index| {
             let part = &recording.parts[index];
             part.independent
+                && !cursors
+                    .iter()
+                    .any(|cursor| cursor.overlaps_part(recording, part))
                 && part.arrived_at_us >= min_arrival_us
                 && recording.estimate_start_capture(index) >= min_capture_us
         })
@@ -534,9 +574,6 @@ fn get_passed_us(stream: &Stream, publication: &Publication) -> i64 {
         false => publication.start_us,
     };
     // A predicted boundary can be beyond all published media.
-    let ends_us = publication
-        .cursors
-        .values()
-        .map(|cursor| cursor.last.end_us);
+    let ends_us = (publication.cursors.values()).map(|cursor| cursor.last.last_sample.time_us);
     time_us.min(ends_us.max().unwrap_or(time_us)) - AUDIO_TOLERANCE_US
 }

@@ -40,7 +40,7 @@ impl<'a> Planner<'a> {
     pub(super) fn can_continue(&self, grid: Grid, id: &str, source: &Source) -> bool {
         self.keeps_attached_tracks(grid, source)
             && !self.has_continuation_failed(id)
-            && !self.would_repeat_copy(grid, source)
+            && !self.would_repeat_copy(grid, id, source)
     }
 
     pub(super) fn has_continuation_failed(&self, id: &str) -> bool {
@@ -89,8 +89,14 @@ impl<'a> Planner<'a> {
             None => false,
             Some(Overlap::Epoch) => {
                 let limit_us = MAX_RESENT_SEGMENTS * self.inputs.max_segment_us;
-                !selected.trails_steadily(other, limit_us)
-                    && !other.trails_steadily(selected, limit_us)
+                [(selected, other), (other, selected)]
+                    .into_iter()
+                    .all(|(late, early)| {
+                        !late.trails_steadily(
+                            early,
+                            limit_us + self.inputs.measure_clock_step_us(early, late),
+                        )
+                    })
             }
             Some(Overlap::Sample(part, copy)) => {
                 let target_us = self.stream.definition.target_duration_us();

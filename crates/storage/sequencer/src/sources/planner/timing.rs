@@ -86,6 +86,15 @@ impl Inputs<'_> {
         time_us + (step_us - other_step_us).max(0)
     }
 
+    /// Returns how much too early the recent arrivals of `source` are on the clock of the gateways of `other`.
+    pub(super) fn measure_clock_step_us(&self, source: &Source, other: &Source) -> i64 {
+        let parts = (source.tracks.values())
+            .flat_map(|track| track.parts.iter().rev().take(ESTIMATION_PART_COUNT));
+        (parts.map(|part| part.arrived_at_us).min()).map_or(0, |time_us| {
+            self.convert_arrival(time_us, source, other) - time_us
+        })
+    }
+
     /// Whether a gateway of `source` still sends requests.
     pub(super) fn has_reporting_gateway(&self, source: &Source) -> bool {
         let mut reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
@@ -191,8 +200,8 @@ impl Source {
             && self.find_paced_arrival_us() <= later.get_first_arrival_us()
     }
 
-    /// Whether the first request of `later`, after a step back, has followed this source's last at the pace
-    /// of its media, and so shows that the encoder was still running after `other` had begun.
+    /// Whether `later`, which follows a step back, shows that the encoder was still running after `other` had
+    /// begun. Either its first request has kept the pace of this source's last, or it extends a steady source.
     pub(super) fn has_stepped_back_during(&self, later: &Self, other: &Self) -> bool {
         let find_paced_us = |(name, recording): (&String, &Recording)| {
             let (last, first) = (
@@ -200,11 +209,17 @@ impl Source {
                 recording.parts.front()?,
             );
             let expected_us = recording.estimate_start_capture(0);
-            ((expected_us - last.arrived_at_us).abs() <= CLOCK_TOLERANCE_US)
-                .then_some(first.arrived_at_us)
+            let paced_us = ((expected_us - last.arrived_at_us).abs() <= CLOCK_TOLERANCE_US)
+                .then_some(first.arrived_at_us);
+            let parts = recording.parts.iter().take(MAX_SEARCHED_PARTS);
+            let end_us = last.end_us + parts.map(|part| part.duration_us()).sum::<i64>();
+            paced_us.max(
+                self.measure_steady_delay()
+                    .map(|delay_us| end_us + delay_us),
+            )
         };
         self.compare_generations(later) == Some(Ordering::Less)
-            && other.compare_generations(later).is_none()
+            && other.run != later.run
             && later.tracks.iter().filter_map(find_paced_us).max()
                 > Some(other.estimate_first_capture().max(other.started_at_us) + CLOCK_TOLERANCE_US)
     }
@@ -329,7 +344,13 @@ impl Source {
         let is_steady = Some(self.started_at_us) < previous.get_last_arrival_us()
             && self.measure_steady_delay().is_some();
         let started_at_us = self.started_at_us.max(captured_at_us);
-        let began_at_us = if is_steady {
+        let has_expired_start = self
+            .tracks
+            .values()
+            .any(|track| track.get_removed_us().is_some());
+        let began_at_us = if has_expired_start {
+            self.started_at_us
+        } else if is_steady {
             captured_at_us
         } else {
             started_at_us
@@ -422,13 +443,18 @@ impl Recording {
             .chain(start_us.map(|start_us| (started_at_us, start_us, start_us)))
             .take(MAX_SEARCHED_PARTS);
         // Times before a jump of the timestamps, which took no time, count as if they had jumped too.
-        let (mut later, mut offset_us) = (None, 0);
+        let (mut later, mut offset_us, mut burst_us) = (None, 0, 0);
         let arrivals = spans.map(|(arrived_at_us, start_us, end_us)| {
-            if let Some((later_at_us, later_us)) = later.replace((arrived_at_us, start_us))
-                && later_us - end_us > (later_at_us - arrived_at_us).max(0) + MAX_REQUEST_DELAY_US
-            {
-                offset_us += later_us - end_us;
+            if let Some((later_at_us, later_us)) = later.replace((arrived_at_us, start_us)) {
+                let (jump_us, pause_us) = (later_us - end_us, later_at_us - arrived_at_us);
+                let is_paced = jump_us > MAX_REQUEST_DELAY_US
+                    && (pause_us - burst_us).abs() <= CLOCK_TOLERANCE_US;
+                if is_paced || jump_us > pause_us.max(0) + MAX_REQUEST_DELAY_US {
+                    offset_us += jump_us;
+                }
+                burst_us *= i64::from(pause_us <= CLOCK_TOLERANCE_US);
             }
+            burst_us += end_us - start_us;
             (arrived_at_us, end_us + offset_us)
         });
         // Of the parts that arrived together, only the last one can have been punctual.
