@@ -1,7 +1,7 @@
 //! Runs whose tracks differ from the stream's.
 
 use livetier_sequencer::Command;
-use livetier_timeline::{Epoch, Position, TrackKind};
+use livetier_timeline::{Epoch, Position, Role, TrackDefinition, TrackKind};
 
 use crate::{
     encoder::{Encoder, SECOND, create_encoder, create_track},
@@ -39,6 +39,54 @@ fn added_rendition_shifts_no_language() {
             .describe_track("1-video")
             .starts_with("- - - - - - | B0-20")
     );
+    assert_formats_match(&fixture);
+}
+
+#[test]
+fn audio_tracks_of_one_language_keep_their_content_when_their_numbers_shift() {
+    let edits: [fn(&mut TrackDefinition); 3] = [
+        |description| description.roles = vec![Role::Description],
+        |description| description.channels = Some(6),
+        |_| {},
+    ];
+    let [short, long] = [
+        &["640x360", "eng", "eng"][..],
+        &["640x360", "1280x720", "eng", "eng"],
+    ];
+    for (edit, (first, second)) in edits
+        .iter()
+        .flat_map(|edit| [(edit, (short, long)), (edit, (long, short))])
+    {
+        let encoders = [("A", 0, first), ("B", 13_000, second)].map(|(id, start_ms, formats)| {
+            let mut encoder = create_ladder(id, start_ms, formats);
+            let description = &mut encoder.tracks.last_mut().unwrap().description;
+            description.bandwidth += 1;
+            edit(description);
+            encoder
+        });
+        let fixture = run_encoders(&encoders, 26);
+        assert_eq!(fixture.count_unpublished(), 0);
+        for (index, expected) in [(first.len() - 2, 100_000), (first.len() - 1, 100_001)] {
+            let name = index.to_string();
+            assert!(fixture.describe_track(&name).contains('B'));
+            for upload in fixture.list_published(&name) {
+                assert_eq!(upload.description.bandwidth, expected, "{name}");
+            }
+        }
+    }
+}
+
+#[test]
+fn renditions_are_added_repeatedly_before_numbered_audio() {
+    let encoders = [
+        create_ladder("A", 0, &["160x90", "eng", "spa"]),
+        create_ladder("B", 13_000, &["160x90", "64x36", "eng", "spa"]),
+        create_ladder("C", 26_000, &["160x90", "96x54", "64x36", "eng", "spa"]),
+        create_ladder("D", 39_000, &["160x90", "96x54", "64x36", "eng", "spa"]),
+    ];
+    let fixture = run_encoders(&encoders, 52);
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert_eq!(fixture.get_stream().definition.tracks.len(), 5);
     assert_formats_match(&fixture);
 }
 

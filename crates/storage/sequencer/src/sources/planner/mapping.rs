@@ -37,6 +37,7 @@ pub(in crate::sources) enum Target {
 ///
 /// A track normally has its own name. An encoder that names tracks by index shifts them when its
 /// ladder changes, so a name that now means another kind or language yields to an equal format.
+/// Audio tracks of one language are told apart by their roles and channels, or else by their order.
 pub(in crate::sources) fn map_tracks<'a>(
     stream: &Stream,
     source: &'a Source,
@@ -48,14 +49,25 @@ pub(in crate::sources) fn map_tracks<'a>(
             tracks.iter().find(|old| old.name == name),
             source.tracks.get(name),
         );
-        old.zip(new)
-            .is_some_and(|(old, new)| !is_same_content(old, &new.description))
+        old.zip(new).is_some_and(|(old, new)| {
+            !is_same_content(old, &new.description)
+                || (find_numbered_prefix(name).is_some() && has_other_mix(old, &new.description))
+        })
+    };
+    // One shifted number makes all later ones meaningless, although two audio tracks can look alike.
+    let is_renumbered = |name: &str, new: &TrackDefinition| {
+        let prefix = find_numbered_prefix(name).filter(|_| new.kind == TrackKind::Audio);
+        prefix.is_some()
+            && source.tracks.keys().any(|other| {
+                find_numbered_prefix(other) == prefix
+                    && (other.len(), other.as_str()) <= (name.len(), name)
+                    && has_shifted(other)
+            })
     };
     // The alias of a name that the source uses for something else again.
     let is_stale_alias = |old: &TrackDefinition| {
         source.tracks.iter().any(|(name, recording)| {
-            list_aliases(name, old).contains(&old.name)
-                && !is_same_content(old, &recording.description)
+            is_alias(&old.name, name, old) && !is_same_content(old, &recording.description)
         })
     };
     // A detached cursor can come from an earlier source on the same timeline, with another ladder.
@@ -71,21 +83,30 @@ pub(in crate::sources) fn map_tracks<'a>(
         let old = &tracks[usize::from(id)];
         match rank {
             0 | 1 => is_assigned(name, id, rank == 0) && is_same_codec(old, new),
-            2 => old.name == name && is_same_content(old, new),
-            3 => {
+            2 => old.name == name && is_same_content(old, new) && !is_renumbered(name, new),
+            3 | 4 => {
                 is_same_content(old, new)
                     && (&old.resolution, &old.language) == (&new.resolution, &new.language)
-                    && (has_shifted(name) || has_shifted(&old.name) || is_stale_alias(old))
+                    && (rank == 4
+                        || (old.channels == new.channels
+                            && list_special_roles(old).eq(list_special_roles(new))))
+                    && (has_shifted(name)
+                        || has_shifted(&old.name)
+                        || is_renumbered(name, new)
+                        || is_stale_alias(old))
             }
-            _ => list_aliases(name, new).contains(&old.name) && is_same_content(old, new),
+            5 => old.name == name && is_same_content(old, new),
+            _ => is_alias(&old.name, name, new) && is_same_content(old, new),
         }
     };
+    let mut recordings = Vec::from_iter(&source.tracks);
+    recordings.sort_by_key(|(name, _)| name.len());
     let (mut targets, mut unused) = (
         BTreeMap::new(),
         Vec::from_iter(stream.definition.track_ids()),
     );
-    for rank in 0..5 {
-        for (name, recording) in &source.tracks {
+    for rank in 0..7 {
+        for &(name, recording) in &recordings {
             if !targets.contains_key(name.as_str())
                 && let Some(index) =
                     (unused.iter()).position(|&id| is_match(rank, name, &recording.description, id))
@@ -111,7 +132,7 @@ fn name_new_track(
     track_count: usize,
 ) -> Target {
     let find_track = |name: &str| stream.definition.tracks.iter().find(|old| old.name == name);
-    let mut aliases = list_aliases(name, new).into_iter();
+    let mut aliases = list_aliases(name, new);
     let cause = match find_track(name) {
         _ if track_count > MAX_TRACKS => {
             format!("track {name:?} exceeds the limit of {MAX_TRACKS} tracks")
@@ -130,17 +151,42 @@ fn name_new_track(
 }
 
 /// Lists the names for a track whose own name the stream uses for something else.
-fn list_aliases(name: &str, description: &TrackDefinition) -> Vec<String> {
+fn list_aliases(name: &str, description: &TrackDefinition) -> impl Iterator<Item = String> {
     let kind = match description.kind {
         TrackKind::Video => "video",
         TrackKind::Audio => "audio",
         TrackKind::Text => "text",
     };
     let suffixes = [kind].into_iter().chain(description.language.as_deref());
-    Vec::from_iter(suffixes.map(|suffix| {
-        let length = MAX_NAME_LENGTH - suffix.len() - 1;
-        format!("{name:.length$}-{suffix}")
-    }))
+    let numbered = (2..=MAX_TRACKS).map(move |number| format!("{kind}{number}"));
+    suffixes
+        .map(String::from)
+        .chain(numbered)
+        .map(move |suffix| {
+            let length = MAX_NAME_LENGTH - suffix.len() - 1;
+            format!("{name:.length$}-{suffix}")
+        })
+}
+
+fn is_alias(candidate: &str, name: &str, description: &TrackDefinition) -> bool {
+    candidate.contains('-') && list_aliases(name, description).any(|alias| alias == candidate)
+}
+
+/// Returns what precedes the number in a name such as `stream2`.
+fn find_numbered_prefix(name: &str) -> Option<&str> {
+    Some(name.trim_end_matches(|character: char| character.is_ascii_digit()))
+        .filter(|prefix| prefix.len() < name.len())
+}
+
+fn list_special_roles(description: &TrackDefinition) -> impl Iterator<Item = &Role> {
+    (description.roles.iter()).filter(|role| **role != Role::Main)
+}
+
+/// Whether `new` has other channels, or states other roles. Its MPD may not have arrived yet.
+fn has_other_mix(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    new.kind == TrackKind::Audio
+        && (old.channels != new.channels
+            || (!new.roles.is_empty() && !list_special_roles(old).eq(list_special_roles(new))))
 }
 
 pub(super) fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
@@ -196,16 +242,20 @@ impl Planner<'_> {
         })
     }
 
-    /// Whether an audio track of the new `source` may yet state a language that belongs in another
-    /// track. ffmpeg states it only in its MPD, which can follow the first segment.
+    /// Whether an audio track of the new `source` may yet state a language or a role that belongs in another
+    /// track. ffmpeg states them only in its MPD, which can follow the first segment.
     pub(super) fn awaits_language(&self, source: &Source) -> bool {
         let tracks = &self.stream.definition.tracks;
-        let is_undecided = |(track, (_, recording)): (TrackId, (&str, &Recording))| {
+        let has_roles = tracks
+            .iter()
+            .any(|old| old.kind == TrackKind::Audio && list_special_roles(old).next().is_some());
+        let is_undecided = |(track, (name, recording)): (TrackId, (&str, &Recording))| {
+            let (old, new) = (&tracks[usize::from(track)], &recording.description);
             let ends = recording.parts.front().zip(recording.parts.back());
             let timeout_us = self.inputs.get_timeout_us(source, source);
-            recording.description.kind == TrackKind::Audio
-                && recording.description.language.is_none()
-                && tracks[usize::from(track)].language.is_some()
+            new.kind == TrackKind::Audio
+                && ((new.language.is_none() && old.language.is_some())
+                    || (has_roles && new.roles.is_empty() && old.name != name))
                 && ends.is_some_and(|(first, last)| {
                     last.arrived_at_us - first.arrived_at_us < MAX_MANIFEST_DELAY_US
                         && !(self.inputs).has_waited(source, last.arrived_at_us, timeout_us)
