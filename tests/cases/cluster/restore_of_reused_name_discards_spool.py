@@ -3,7 +3,8 @@
 Trigger: a rehearsal uses the name `final`, and origin-1 is backed up. The rehearsal's stream is `deleted` (default),
 `ended` or `idle` in the backup. The name is then used for a new stream. The origins are lost and restored as
 docs/recovery.md says: one backup, two empty directories and `livetier recover`. `--control` rehearses under another name.
-Expected: each segment that got 200 after the origins stopped is published, and the encoder is not refused.
+Expected: each segment that got 200 after the origins stopped is published, and the encoder is not refused. An
+`ended` stream may be the only copy of its programme, so it must stay, and `status --check` must name the remedy.
 """
 
 import shutil
@@ -52,11 +53,19 @@ def find_violations(deployment: Deployment) -> list[str]:
     time.sleep(2)
     deployment.run_command("recover", "--accept-data-loss", *CONFIG_ARGUMENTS)
     time.sleep(12)
-    log_command(deployment, "status", "--check")
+    status = log_command(deployment, "status", "--check")
+    violations = []
+    if BACKUP_STATE == "ended" and not IS_CONTROL:
+        violations += check_encoders(deployment, [rehearsal])
+        if status.returncode != 1 or "livetier stream delete" not in status.stdout:
+            violations.append("`status --check` does not name the remedy")
+        change_rehearsal("DELETE", "", "admin")
+        time.sleep(4)
     encoder.stop()
     time.sleep(3)
     encoder.statuses = {key: status for key, status in encoder.statuses.items() if key[1] >= first_spooled_segment}
-    return check_encoders(deployment, [encoder]) + [f"the encoder got {error}" for error in encoder.errors]
+    violations += [f"the encoder got {error}" for error in encoder.errors]
+    return violations + check_encoders(deployment, [encoder])
 
 
 run_case(find_violations, Deployment(gateway_count=1))

@@ -29,7 +29,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RISKS: &str = "\
 The cluster continues from the origins that answer now. The risks:
 - Parts that were acknowledged while only the lost disks held them are lost.
-- So are such deletions, ends, `steer` and `drain` commands. Repeat them afterwards.
+- So are such deletions, ends, longer windows, `steer` and `drain` commands. Repeat them afterwards.
 - If parts are known to be lost, each live stream gets new URLs, and its players must load it again.
 - An origin that does not answer now discards the lost records when it returns.
 - With --keep, each origin whose history has diverged from the kept one discards its own.";

@@ -278,7 +278,6 @@ fn create_request(
         gateway: context.settings.gateway.clone(),
         sent_at_us: context.now_us,
         started_at_us: source.map_or(context.now_us, |source| source.started_at_us),
-        was_selected: source.is_some_and(|source| source.was_selected),
         continues_stream: id.starts_with(CONTINUING_SOURCE_PREFIX),
         settings: context.settings.source,
         ..AppendRequest::default()

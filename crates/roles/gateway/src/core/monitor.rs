@@ -26,7 +26,8 @@ impl Monitor {
         self.stalled_since_us = None;
     }
 
-    /// Returns a failure once a second while the spool does not advance or a track is silent.
+    /// Returns a failure once a second while the spool does not advance, a restored stream has the name,
+    /// or a track is silent.
     pub fn check_sources(&mut self, sources: &Sources, context: &Context) -> Option<Failure> {
         let now_us = context.running_us;
         if now_us < self.next_check_at_us {
@@ -35,7 +36,9 @@ impl Monitor {
         self.next_check_at_us = now_us + CHECK_INTERVAL_US;
         let limit_us = MIN_SILENCE_US.max(3 * context.get_target_duration_us());
         let silence = self.check_silence(sources, now_us, limit_us);
-        let failure = (self.check_progress(sources, now_us, limit_us)).or(silence);
+        let failure = (self.check_progress(sources, now_us, limit_us))
+            .or_else(|| check_restored_stream(sources, now_us - limit_us))
+            .or(silence);
         self.is_degraded = failure.is_some();
         failure
     }
@@ -70,4 +73,14 @@ impl Monitor {
             limit_us / 1_000_000
         )))
     }
+}
+
+/// Considers the sources that have had input since the running time `since_us`.
+fn check_restored_stream(sources: &Sources, since_us: i64) -> Option<Failure> {
+    let (id, _) = sources.sources.iter().find(|(_, source)| {
+        source.follows_restored_stream() && source.received_at_us >= Some(since_us)
+    })?;
+    Some(FailureReason::Stalled.with_message(format!(
+        "a restore has brought back an ended stream with this name, so run {id:?} is only recorded; archive that stream if you need it, and run `livetier stream delete` to publish the run"
+    )))
 }

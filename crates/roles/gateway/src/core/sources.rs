@@ -56,6 +56,14 @@ pub(crate) struct Source {
     pub gaps_us: BTreeMap<String, Range<i64>>,
 }
 
+impl Source {
+    /// Whether a recovery has brought back a stream that had ended before this source was published.
+    /// The origins record the source, and publish it once that stream is deleted or has expired.
+    pub fn follows_restored_stream(&self) -> bool {
+        self.was_selected && self.state == SourceState::Ended && self.deleted_at_us.is_none()
+    }
+}
+
 impl Sources {
     /// Assigns the fragments of a loaded spool to their sources.
     pub fn new(mut spool: Spool, gateway: &str, shifts: &[TimeShift]) -> Self {
@@ -162,7 +170,7 @@ impl Sources {
             .or(uploader.and_then(|uploader| uploader.rejection.as_ref()));
         match (source.state, refusal) {
             (SourceState::Deleted, _) => Err(describe_deletion()),
-            (SourceState::Ended, _) => Err(FailureReason::StreamEnded.with_message(
+            (SourceState::Ended, _) if !source.follows_restored_stream() => Err(FailureReason::StreamEnded.with_message(
                 "the stream has ended, so the media is only recorded; delete the stream and restart the encoder, or use another name",
             )),
             (_, Some(refusal)) => Err(FailureReason::Incompatible.with_message(refusal)),

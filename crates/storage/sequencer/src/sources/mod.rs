@@ -264,7 +264,7 @@ impl Sequencer {
                 received_at_us,
             } => {
                 let is_stored = self.record_request(request, *received_at_us)?;
-                if self.proves_lost_removal(request) {
+                if self.rule_version < RuleVersion::V4 && self.proves_lost_removal(request) {
                     return self.delete_stream(&request.stream, records);
                 }
                 if !is_stored {
@@ -290,7 +290,7 @@ impl Sequencer {
     }
 
     /// A run that began after a stream's end is selected only once that stream is gone. So if it has
-    /// been, a recovery has brought the stream back.
+    /// been, a recovery has brought the stream back. Version 3 then deletes it again.
     fn proves_lost_removal(&self, request: &AppendRequest) -> bool {
         let stream = self.timeline.find_stream(&request.stream);
         let source = self.get_source(&request.stream, &request.source);

@@ -52,7 +52,7 @@ pub struct AppendRequest {
     pub has_new_section: bool,
     /// The run's earlier media was published through the parts API.
     pub continues_stream: bool,
-    /// An earlier reply had [`SourceState::Selected`].
+    /// An earlier reply had [`SourceState::Selected`]. Only version 3 sends and reads this.
     #[serde(skip_serializing_if = "is_default")]
     pub was_selected: bool,
     /// Requests [`TrackStatus::section`] and [`SourceStatus::derived_sources`].

@@ -1,7 +1,7 @@
 //! Deletions, ends, discontinuities and direct writers beside sources.
 
 use livetier_sequencer::{
-    Command, Conflict, Outcome, PartUpload, Rejection,
+    Command, Conflict, Outcome, PartUpload, Rejection, RuleVersion, Sequencer,
     sources::{SourcePart, SourceState},
 };
 use livetier_timeline::{Checksum, Epoch, Part, Position};
@@ -238,12 +238,18 @@ fn run_that_began_after_the_end_opens_a_stream_when_the_ended_one_is_deleted() {
 }
 
 #[test]
-fn run_that_was_published_replaces_an_ended_stream_that_a_recovery_brought_back() {
-    for (is_recovered, was_selected) in [(true, true), (true, false), (false, true)] {
+fn only_version_3_deletes_an_ended_stream_that_a_recovery_brought_back() {
+    for (rule_version, is_recovered, was_selected, is_deleted) in [
+        (RuleVersion::V3, true, true, true),
+        (RuleVersion::V3, true, false, false),
+        (RuleVersion::V3, false, true, false),
+        (RuleVersion::V4, true, true, false),
+    ] {
         let mut fixture = Fixture::new(&[
             create_encoder("A", "g1", 0..4000),
             create_encoder("B", "g1", 8000..14_000),
         ]);
+        fixture.sequencer = Sequencer::with_rule_version(rule_version);
         fixture.run_until(6 * SECOND);
         fixture.apply_request(Command::EndStream {
             stream: STREAM.into(),
@@ -256,11 +262,14 @@ fn run_that_was_published_replaces_an_ended_stream_that_a_recovery_brought_back(
         request.was_selected = was_selected;
         fixture.send_request(request);
         fixture.run_until(15 * SECOND);
-        let expected = match is_recovered && was_selected {
-            true => "B0-20 B20-40 B40-60",
-            false => "A0-20 A20-40",
-        };
-        assert_eq!(fixture.describe_track("v0"), expected);
+        if !is_deleted {
+            assert_eq!(fixture.describe_track("v0"), "A0-20 A20-40");
+            fixture.apply_request(Command::DeleteStream {
+                stream: STREAM.into(),
+            });
+            fixture.run_until(20 * SECOND);
+        }
+        assert_eq!(fixture.describe_track("v0"), "B0-20 B20-40 B40-60");
     }
 }
 

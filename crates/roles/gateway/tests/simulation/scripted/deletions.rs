@@ -74,3 +74,49 @@ fn segment_that_precedes_a_deletion_and_its_section_is_not_published() {
     fixture.advance_time(1_000_000);
     assert_eq!(list_states(&fixture), [SourceState::Deleted; 2]);
 }
+
+#[test]
+fn published_run_is_recorded_and_reported_while_a_restored_stream_has_its_name() {
+    let mut fixture = Fixture::start();
+    let apply_operation = |fixture: &mut Fixture, kind| {
+        let (now_us, history) = (fixture.time.monotonic_us, &mut History::default());
+        assert!(fixture.origins.commit_operation(kind, now_us, history));
+        fixture.advance_time(1_000_000);
+    };
+    let send_later_run = |fixture: &mut Fixture, frames| {
+        fixture.send_file("run=b/video/1.m4s", build_video(1, frames, 10))
+    };
+    fixture.send_video(0..180).unwrap();
+    create_stream(&mut fixture);
+    apply_operation(&mut fixture, OperationKind::End);
+    let backup = fixture.origins.sequencer.clone();
+    apply_operation(&mut fixture, OperationKind::Delete);
+    (fixture.send_file("run=b/video/init.mp4", [build_section(true, 1)])).unwrap();
+    send_later_run(&mut fixture, 0..180).unwrap();
+    create_stream(&mut fixture);
+    apply_plan(&mut fixture);
+    send_later_run(&mut fixture, 180..240).unwrap();
+    assert_eq!(list_states(&fixture)[1], SourceState::Selected);
+
+    fixture.origins.sequencer = backup;
+    fixture.origins.sequencer.renew_epochs(1);
+    for frames in [240..300, 300..360] {
+        send_later_run(&mut fixture, frames).unwrap();
+        fixture.advance_time(1_000_000);
+    }
+    assert_eq!(list_states(&fixture), [SourceState::Ended; 2]);
+    assert_eq!(fixture.list_parts("b", "video").len(), 12);
+    assert!(fixture.stream.get_status(fixture.time).is_degraded);
+    let message = &fixture.reports.last().unwrap().message;
+    assert!(message.contains("livetier stream delete"), "{message}");
+
+    apply_operation(&mut fixture, OperationKind::Delete);
+    create_stream(&mut fixture);
+    apply_plan(&mut fixture);
+    send_later_run(&mut fixture, 360..420).unwrap();
+    assert_eq!(
+        list_states(&fixture),
+        [SourceState::Deleted, SourceState::Selected]
+    );
+    assert!(!fixture.stream.get_status(fixture.time).is_degraded);
+}
