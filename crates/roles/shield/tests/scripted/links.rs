@@ -60,6 +60,23 @@ async fn edge_recovers_from_a_pause_on_any_link_that_carries_the_ladder() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_shield_leaves_a_near_origin_that_pauses_while_it_holds_the_first_fetches() {
+    let ladder = Ladder::new(2, 333, 100);
+    let paths = [0..60_000, 0..0].map(|pause_ms| {
+        Path::new(PathSpec {
+            round_trip_ms: 4,
+            pause_ms,
+            ..PathSpec::default()
+        })
+    });
+    let follower =
+        Follower::start(ladder.build_options(RelayRole::Shield, &paths.each_ref())).await;
+    paths[0].start_clock();
+    let delay = follower.measure_delay(&ladder, 333).await;
+    assert!(delay < Duration::from_millis(500), "{delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn shield_fetches_each_part_once_on_any_link_that_carries_the_ladder() {
     let mut failures = Vec::new();
     for case @ (part_ms, rate_divisor, utilization, round_trip_ms) in list_cases() {

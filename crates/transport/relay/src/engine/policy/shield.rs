@@ -178,7 +178,11 @@ fn may_repeat_origin_fetch(
             .get(attempt.upstream)
             .is_some_and(|peer| peer.spec.is_peer && is_answering(peer))
     });
-    let is_in_slow_start = origin.is_in_slow_start(attempt.started_at);
+    // A fetch that a new connection has held meets slow start later, which only a long path notices.
+    let is_in_slow_start = origin.is_in_slow_start(match is_distant {
+        true => attempt.started_at,
+        false => attempt.transfer_start.instant,
+    });
     let is_live = attempt.priority == Priority::Live;
     let has_failed = match origin.is_answer_late {
         false => origin.health > other.health.max(Health::Unknown),
