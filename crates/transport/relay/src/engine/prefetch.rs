@@ -29,7 +29,7 @@ const MAX_TAIL_PARTS: usize = 128;
 /// A track starts no prefetch while this many of its live fetches are already older than the live
 /// tail. A node that falls behind therefore skips parts, and fetches them only on request.
 const MAX_OUTDATED_FETCHES: usize = 4;
-/// A live tail delays readiness for this long after one of its fills has failed. The part may be lost.
+/// A live tail delays readiness and the first listing for this long after one of its fills has failed. The part may be lost.
 const FAILED_TAIL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -176,12 +176,7 @@ impl Prefetcher {
 
     /// Whether the live tail of every track is held, or cannot be fetched.
     pub(super) fn has_backfill_ended(&self, now: Instant) -> bool {
-        self.tracks.values().all(|state| {
-            state.is_backfilled
-                || state
-                    .first_failure_at
-                    .is_some_and(|time| now >= time + FAILED_TAIL_TIMEOUT)
-        })
+        (self.tracks.values()).all(|state| state.is_backfilled || state.has_tail_timed_out(now))
     }
 
     /// Updates every track whose records or fills have changed.
@@ -239,7 +234,7 @@ impl Prefetcher {
                     state.last_selected_indices = state.indices.clone();
                 }
                 state.update_indices(stream, track, is_selected, round_trip, environment.now);
-                if state.burst.is_bursting() {
+                if state.burst.is_bursting() || state.is_awaiting_tail_timeout(environment.now) {
                     self.deferred_tracks.insert(key);
                 }
                 let missing_start = state.advance_held_end(key, track, transfers, environment);
@@ -283,6 +278,14 @@ impl Prefetcher {
 }
 
 impl TrackState {
+    fn has_tail_timed_out(&self, now: Instant) -> bool {
+        (self.first_failure_at).is_some_and(|time| now >= time + FAILED_TAIL_TIMEOUT)
+    }
+
+    fn is_awaiting_tail_timeout(&self, now: Instant) -> bool {
+        !self.is_backfilled && self.first_failure_at.is_some() && !self.has_tail_timed_out(now)
+    }
+
     /// Selects the live tail, and enough further indices that a fetch is always upstream before its
     /// part is committed. Nothing is prefetched in a burst, which would crowd out other streams.
     fn update_indices(
@@ -335,6 +338,9 @@ impl TrackState {
                 Priority::Live,
             );
             Some(arriving_keys.next().map_or(end, |key| key.index))
+        } else if previous.is_none() && self.has_tail_timed_out(environment.now) {
+            // A lost newest part must not hide the window before it.
+            Some(end)
         } else {
             let min_end = *self.first_live_index.get_or_insert(end.saturating_sub(1)) + 1;
             (first_missing == end || first_missing >= min_end.max(start + 1))
