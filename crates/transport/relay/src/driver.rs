@@ -39,8 +39,10 @@ use crate::{
 const MAX_QUEUED_EVENTS: usize = 16_384;
 /// Feeds, probe streams and live parts are not read while this many of their messages are queued.
 const MAX_URGENT_INPUTS: usize = 2048;
-/// The same for the chunks of other parts. A live part waits behind at most these 2 MiB.
+/// The same for the chunks of other parts.
 const MAX_BULK_INPUTS: usize = 128;
+/// A record, a probe's answer or a live part waits behind at most this many parts or chunks below live priority.
+const BULK_BATCH_SIZE: usize = 128;
 
 /// The parameters of a relay.
 pub struct RelayOptions {
@@ -74,7 +76,8 @@ type QueuedInput = (Input, Option<OwnedSemaphorePermit>);
 
 /// The channels between the driver, its tasks and the handles.
 pub(crate) struct Channels {
-    inputs: mpsc::UnboundedSender<QueuedInput>,
+    urgent_inputs: mpsc::UnboundedSender<QueuedInput>,
+    bulk_inputs: mpsc::UnboundedSender<QueuedInput>,
     urgent_capacity: Arc<Semaphore>,
     bulk_capacity: Arc<Semaphore>,
     pub(crate) is_probe_requested: AtomicBool,
@@ -87,9 +90,15 @@ pub(crate) struct Channels {
     pub(crate) refusal: Mutex<Option<(String, Instant)>>,
 }
 
+/// The inputs that the engine has not handled. Those of one fetch keep their order.
+pub(crate) struct InputQueues {
+    urgent: mpsc::UnboundedReceiver<QueuedInput>,
+    bulk: mpsc::UnboundedReceiver<QueuedInput>,
+}
+
 pub(crate) struct Driver {
     engine: Engine,
-    inputs: mpsc::UnboundedReceiver<QueuedInput>,
+    inputs: InputQueues,
     channels: Arc<Channels>,
     events: mpsc::Sender<Event>,
     connectors: Connectors,
@@ -101,10 +110,12 @@ pub(crate) struct Driver {
 }
 
 impl Channels {
-    pub(crate) fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<QueuedInput>) {
-        let (input_sender, inputs) = mpsc::unbounded_channel();
+    pub(crate) fn new() -> (Arc<Self>, InputQueues) {
+        let (urgent_inputs, urgent) = mpsc::unbounded_channel();
+        let (bulk_inputs, bulk) = mpsc::unbounded_channel();
         let channels = Arc::new(Self {
-            inputs: input_sender,
+            urgent_inputs,
+            bulk_inputs,
             urgent_capacity: Arc::new(Semaphore::new(MAX_URGENT_INPUTS)),
             bulk_capacity: Arc::new(Semaphore::new(MAX_BULK_INPUTS)),
             is_probe_requested: AtomicBool::new(false),
@@ -114,12 +125,16 @@ impl Channels {
             upstreams: Mutex::default(),
             refusal: Mutex::default(),
         });
-        (channels, inputs)
+        (channels, InputQueues { urgent, bulk })
     }
 
     /// Queues an input of which each fill, fetch, connection or timer causes a fixed number.
     pub(crate) fn send_input(&self, input: Input) {
-        let _ = self.inputs.send((input, None));
+        let priority = match input {
+            Input::PartsRequested { priority, .. } => priority,
+            _ => Priority::Live,
+        };
+        self.queue_input((input, None), priority);
     }
 
     /// Queues a message from an upstream once there is room. Until then, flow control holds the
@@ -130,7 +145,42 @@ impl Channels {
             Priority::Join | Priority::Rewind => &self.bulk_capacity,
         };
         let permit = capacity.clone().acquire_owned().await.ok();
-        let _ = self.inputs.send((input, permit));
+        self.queue_input((input, permit), priority);
+    }
+
+    fn queue_input(&self, input: QueuedInput, priority: Priority) {
+        let _ = match priority {
+            Priority::Live => self.urgent_inputs.send(input),
+            Priority::Join | Priority::Rewind => self.bulk_inputs.send(input),
+        };
+    }
+}
+
+impl InputQueues {
+    #[cfg(feature = "testing")]
+    pub(crate) fn try_recv(&mut self) -> Result<QueuedInput, mpsc::error::TryRecvError> {
+        self.urgent.try_recv().or_else(|_| self.bulk.try_recv())
+    }
+
+    /// Waits for an input, and appends the next batch to `batch`. Cancellation loses no input.
+    async fn receive_batch(&mut self, batch: &mut Vec<QueuedInput>) {
+        let mut first_bulk_input = tokio::select! {
+            biased;
+            _ = self.urgent.recv_many(batch, MAX_URGENT_INPUTS) => None,
+            input = self.bulk.recv() => input,
+        };
+        let mut size = 0;
+        while size < BULK_BATCH_SIZE
+            && let Some(input) = first_bulk_input
+                .take()
+                .or_else(|| self.bulk.try_recv().ok())
+        {
+            size += match &input.0 {
+                Input::PartsRequested { fills, .. } => fills.len(),
+                _ => 1,
+            };
+            batch.push(input);
+        }
     }
 }
 
@@ -165,7 +215,7 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                _ = self.inputs.recv_many(&mut batch, MAX_URGENT_INPUTS + MAX_BULK_INPUTS) => {}
+                () = self.inputs.receive_batch(&mut batch) => {}
                 () = &mut timer => {}
             }
             // The flag is cleared before the clock is read, so that the probe's send time follows
@@ -201,6 +251,10 @@ impl Driver {
                 *self.channels.upstreams.lock() = self.engine.describe_upstreams();
             }
             timer.as_mut().reset(self.engine.next_deadline().into());
+            // The connections that supply urgent inputs may share this thread.
+            if !self.inputs.bulk.is_empty() {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -222,6 +276,7 @@ impl Driver {
             Action::SetReconnecting(id, is_set) => {
                 self.send_command(id, Command::SetReconnecting(is_set))
             }
+            Action::ReportLateMedia(id) => self.send_command(id, Command::ReportLateMedia),
             Action::SendProbe(id, probe) => self.send_command(id, Command::SendProbe(probe)),
             Action::OpenFeed(id, request) => self.send_command(id, Command::OpenFeed(request)),
             Action::CloseFeed(id) => self.send_command(id, Command::CloseFeed),
@@ -291,7 +346,7 @@ impl Driver {
         let channels = self.channels.clone();
         tokio::spawn(async move {
             if let Ok(bytes) = timeout(IDLE_TIMEOUT, read).await {
-                channels.send_input(Input::DiskRead(key, header, bytes));
+                channels.queue_input((Input::DiskRead(key, header, bytes), None), priority);
             }
         });
     }
@@ -305,7 +360,8 @@ impl Driver {
             let mut rest = (attempt, request);
             if let Err(error) = forward_parts(connection, &mut rest, &channels).await {
                 for index in 0..rest.1.part_count {
-                    channels.send_input(Input::FetchFailed(rest.0.skip_parts(index), error));
+                    let input = Input::FetchFailed(rest.0.skip_parts(index), error);
+                    channels.queue_input((input, None), request.priority);
                 }
             }
         })));

@@ -14,6 +14,7 @@ mod link;
 mod memory;
 mod metrics;
 mod node;
+mod quic_choice;
 mod shared;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -3,11 +3,12 @@
 //! Feeds and probes, live parts, and everything else each have their own connection, so that a
 //! record never waits behind media and a live part never waits behind rewind traffic. The tracks of
 //! live parts are spread over further connections, which open when they are first needed.
-//! Probes reveal a silent control connection. A silent connection for media is replaced by itself.
-//! Once the upstream has reported packet loss, QUIC connections replace those for live parts.
+//! A silent connection for media is replaced by itself, and a silent control connection with all others.
+//! After a report of packet loss, QUIC connections replace those for live parts while they keep up.
 
 use std::{
     io,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -24,19 +25,20 @@ use livetier_timeline::TrackId;
 use livetier_wire::{
     FeedRequest, LoadReplica, Priority, Probe, WireError,
     client::{Connection, Progress},
-    is_padding,
+    is_keepalive,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Notify, mpsc, watch},
     time::{Instant, sleep, timeout},
 };
-use tokio_util::{io::InspectReader, sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 
 use crate::{
-    LoadTable,
+    LoadTable, PathState,
     driver::Channels,
     engine::{Input, LIVE_CONNECTION_COUNT, UpstreamId, select_live_connection},
+    quic_choice::{BACKOFF_FACTOR, MAX_QUIC_DELAY, MIN_QUIC_DELAY, QuicChoice},
     read_clock,
 };
 
@@ -46,8 +48,6 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// It doubles after each timeout: abandoned handshakes would keep an overloaded upstream overloaded.
 const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
-/// The longest pause after a failed QUIC connection. A firewall may never admit one.
-const MAX_QUIC_REDIAL_DELAY: Duration = Duration::from_secs(300);
 /// Transfers may finish for this long after the upstream has closed its probe stream.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
 
@@ -82,6 +82,7 @@ pub(crate) enum Command {
     OpenFeed(FeedRequest),
     CloseFeed,
     SetReconnecting(bool),
+    ReportLateMedia,
 }
 
 #[derive(Clone)]
@@ -129,6 +130,8 @@ struct LinkTask {
     live_byte_count: Arc<AtomicU64>,
     /// For each connection for live parts, whether a fetch has found it closed.
     dial_requests: Arc<[Notify; LIVE_CONNECTION_COUNT]>,
+    quic: QuicChoice,
+    late_media_reports: Notify,
 }
 
 impl OpenConnection {
@@ -158,6 +161,8 @@ impl Link {
             media: watch::Sender::new(None),
             live_byte_count: Arc::default(),
             dial_requests: Arc::default(),
+            quic: QuicChoice::default(),
+            late_media_reports: Notify::new(),
         };
         Self {
             commands,
@@ -236,17 +241,17 @@ impl LinkTask {
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Result<Connections, WireError> {
         let control = &connections.control.connection.clone();
-        let loss_report = &CancellationToken::new();
+        self.quic.reset_selection();
+        let mut early_replacement = pin!(self.dial_when_path_is_lost(control));
         let mut failure = Box::pin(async {
             let live = connections.live.iter_mut().enumerate();
-            let live = live.map(|(index, slot)| {
-                Box::pin(self.maintain_live_connection(index, slot, control, loss_report))
-            });
+            let live = live
+                .map(|(index, slot)| Box::pin(self.maintain_live_connection(index, slot, control)));
             tokio::select! {
                 biased;
                 error = connections.control.wait_for_failure() => error,
                 (error, ..) = select_all(live) => error,
-                error = self.maintain_media_connection(&mut connections.bulk, control, loss_report) => error,
+                error = self.maintain_media_connection(&mut connections.bulk, control) => error,
             }
         });
         let (mut probes, answers) = control.open_probes().await?;
@@ -276,10 +281,11 @@ impl LinkTask {
                 result = &mut answers => return result,
                 result = &mut feed => return result,
                 replacement = &mut replacement => return Ok(replacement),
+                replacement = &mut early_replacement => return Ok(replacement),
                 error = &mut failure => return Err(error),
                 // It takes over at the next failure, and has sent too little to notice loss itself.
                 _ = loss_reports.changed(), if is_followed => {
-                    loss_report.cancel();
+                    self.quic.record_packet_loss();
                     continue;
                 }
             };
@@ -300,6 +306,7 @@ impl LinkTask {
                     (feed, is_followed) = (self.forward_feed(control, request).boxed(), true)
                 }
                 Command::CloseFeed => (feed, is_followed) = (std::future::pending().boxed(), false),
+                Command::ReportLateMedia => self.late_media_reports.notify_waiters(),
                 Command::SetReconnecting(true) => {
                     replacement = self.dial_until_connected(true).boxed()
                 }
@@ -314,14 +321,13 @@ impl LinkTask {
         index: usize,
         slot: &mut Option<OpenConnection>,
         control: &Connection,
-        loss_report: &CancellationToken,
     ) -> WireError {
         let current = match slot {
             Some(current) => current,
             None => {
                 self.dial_requests[index].notified().await;
                 let dial = |has_timed_out: bool| {
-                    let protocol = match loss_report.is_cancelled() && !has_timed_out {
+                    let protocol = match self.quic.is_selected() && !has_timed_out {
                         true => Protocol::Quic,
                         false => Protocol::Tcp,
                     };
@@ -332,8 +338,7 @@ impl LinkTask {
                 slot.insert(opened)
             }
         };
-        self.maintain_media_connection(current, control, loss_report)
-            .await
+        self.maintain_media_connection(current, control).await
     }
 
     fn publish_connection(&self, opened: &OpenConnection) {
@@ -346,28 +351,36 @@ impl LinkTask {
             });
     }
 
-    /// Replaces `current` whenever it is silent or lossy, until it fails.
+    /// Replaces `current` whenever it is silent or has the wrong protocol, until it fails.
     async fn maintain_media_connection(
         &self,
         current: &mut OpenConnection,
         control: &Connection,
-        loss_report: &CancellationToken,
     ) -> WireError {
         loop {
             let (purpose, progress) = (current.purpose, current.connection.watch_progress());
             let connection = current.connection.clone();
-            let may_use_quic =
-                matches!(purpose, Purpose::Live(_)) && current.protocol == Protocol::Tcp;
+            let is_quic = current.protocol == Protocol::Quic;
+            let may_use_quic = matches!(purpose, Purpose::Live(_)) && !is_quic;
             let replacement = tokio::select! {
                 biased;
                 error = current.wait_for_failure() => return error,
                 replacement = self.dial_when_silent(purpose, progress, control) => replacement,
-                replacement = self.dial_when_lossy(purpose, connection, control, loss_report), if may_use_quic => replacement,
+                replacement = self.dial_when_lossy(purpose, connection, control), if may_use_quic => replacement,
+                replacement = self.dial_when_quic_fails(purpose, control), if is_quic => replacement,
             };
             self.publish_connection(&replacement);
             let replaced = std::mem::replace(current, replacement);
             let upstream = &*self.name;
             match current.protocol {
+                Protocol::Tcp if is_quic => {
+                    self.quic.record_quic_failure();
+                    tracing::warn!(
+                        upstream,
+                        ?purpose,
+                        "QUIC is silent or too slow; changed to TCP"
+                    )
+                }
                 Protocol::Tcp => tracing::warn!(upstream, ?purpose, "replaced a silent connection"),
                 Protocol::Quic => {
                     tracing::info!(upstream, ?purpose, "changed to QUIC after packet loss");
@@ -385,21 +398,45 @@ impl LinkTask {
         purpose: Purpose,
         connection: Connection,
         control: &Connection,
-        loss_report: &CancellationToken,
     ) -> OpenConnection {
-        let own_report = loss_report.run_until_cancelled(connection.wait_for_loss_report());
-        if own_report.await.is_some() {
-            loss_report.cancel();
-            self.channels.loss_reports.send_replace(());
+        loop {
+            let own_report = async {
+                connection.wait_for_loss_report().await;
+                if self.quic.record_packet_loss() {
+                    self.channels.loss_reports.send_replace(());
+                }
+            };
+            tokio::select! {
+                () = self.quic.wait_for_selection(true) => {}
+                () = own_report => continue,
+            }
+            tokio::select! {
+                biased;
+                () = self.quic.wait_for_selection(false) => {}
+                replacement = self.dial_with_quic(purpose, control) => return replacement,
+            }
         }
-        let mut delay = REDIAL_DELAY;
+    }
+
+    /// Returns a TCP connection once a live part is late, or another QUIC connection has failed. A
+    /// firewall can limit UDP to less than the stream needs.
+    async fn dial_when_quic_fails(&self, purpose: Purpose, control: &Connection) -> OpenConnection {
+        tokio::select! {
+            () = self.late_media_reports.notified() => self.quic.record_quic_failure(),
+            () = self.quic.wait_for_selection(false) => {}
+        }
+        (self.retry_dial(|_| self.dial_replacement(purpose, Protocol::Tcp, control))).await
+    }
+
+    async fn dial_with_quic(&self, purpose: Purpose, control: &Connection) -> OpenConnection {
+        let mut delay = MIN_QUIC_DELAY;
         loop {
             let dial = self.dial_replacement(purpose, Protocol::Quic, control);
             let result = timeout(MIN_DIAL_TIMEOUT, dial).await;
             match result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
                 Ok(replacement) => return replacement,
                 // The loss itself can delay one handshake.
-                Err(_) if delay == REDIAL_DELAY => {}
+                Err(_) if delay == MIN_QUIC_DELAY => {}
                 Err(error) => tracing::warn!(
                     upstream = &*self.name,
                     %error,
@@ -407,30 +444,57 @@ impl LinkTask {
                 ),
             }
             sleep(delay).await;
-            delay = MAX_QUIC_REDIAL_DELAY.min(delay * 8);
+            delay = MAX_QUIC_DELAY.min(delay * BACKOFF_FACTOR);
         }
     }
 
-    /// Returns once `progress` has been silent for as long as a new connection needed to answer a
+    /// Returns once `progress` has lacked an answer for as long as a new connection needed to answer a
     /// ping. A connection that recovers first is kept, with its fetches.
     async fn dial_when_silent(
         &self,
         purpose: Purpose,
-        mut progress: watch::Receiver<Progress>,
+        progress: watch::Receiver<Progress>,
         control: &Connection,
     ) -> OpenConnection {
-        loop {
-            let _ = progress
-                .wait_for(|progress| *progress == Progress::Silent)
-                .await;
-            self.report_media_silence();
-            tokio::select! {
-                biased;
-                _ = progress.wait_for(|progress| *progress != Progress::Silent) => {}
-                replacement = self.retry_dial(|_| self.dial_replacement(purpose, Protocol::Tcp, control)) => return replacement,
+        // A new connection overtakes one whose rewinds only wait for the upstream's CPU.
+        let threshold = match purpose {
+            Purpose::Bulk => Progress::Silent,
+            Purpose::Control | Purpose::Live(_) => Progress::Overdue,
+        };
+        let dial = || self.retry_dial(|_| self.dial_replacement(purpose, Protocol::Tcp, control));
+        let mut silences = progress.clone();
+        let report_silences = async {
+            for is_silent in [true, false].into_iter().cycle() {
+                let change = silences.wait_for(|value| (*value == Progress::Silent) == is_silent);
+                if change.await.is_err() {
+                    break;
+                }
+                self.report_media_silence();
             }
-            self.report_media_silence();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            replacement = report_silences => replacement,
+            replacement = dial_until_recovery(progress, threshold, dial) => replacement,
         }
+    }
+
+    /// Like [`Self::dial_when_silent`] for `control`, while no upstream confirms the timeline. A firewall
+    /// may have forgotten all connections, and [`Command::SetReconnecting`] would come too late for viewers.
+    async fn dial_when_path_is_lost(&self, control: &Connection) -> Connections {
+        let dial = || async {
+            let mut states = self.channels.state.subscribe();
+            let _ = (states.wait_for(|state| state.direct_freshness.path != PathState::Available))
+                .await;
+            let dial_connections = |_| async {
+                let connections = self.dial_connections(true).await?;
+                verify_connection(&connections.control.connection).await?;
+                Ok(connections)
+            };
+            self.retry_dial(dial_connections).await
+        };
+        dial_until_recovery(control.watch_progress(), Progress::Overdue, dial).await
     }
 
     fn report_media_silence(&self) {
@@ -503,7 +567,7 @@ impl LinkTask {
         })
     }
 
-    /// For the same reason, a connection for media is replaced only while `control` is not silent.
+    /// For the same reason, a connection for media is replaced only while `control` is not overdue.
     async fn dial_replacement(
         &self,
         purpose: Purpose,
@@ -512,15 +576,11 @@ impl LinkTask {
     ) -> Result<OpenConnection, WireError> {
         let _ = control
             .watch_progress()
-            .wait_for(|progress| *progress != Progress::Silent)
+            .wait_for(|progress| *progress < Progress::Overdue)
             .await;
         let replacement = self.dial_connection(purpose, protocol).await?;
-        let mut progress = replacement.connection.watch_progress();
-        let _ = progress
-            .wait_for(|progress| *progress != Progress::Unverified)
-            .await;
-        let is_answering = *progress.borrow() == Progress::Answering;
-        is_answering.then_some(replacement).ok_or(WireError::Closed)
+        verify_connection(&replacement.connection).await?;
+        Ok(replacement)
     }
 
     async fn dial_connection(
@@ -530,7 +590,7 @@ impl LinkTask {
     ) -> Result<OpenConnection, WireError> {
         let live_byte_count = self.live_byte_count.clone();
         let count_bytes = move |bytes: &[u8]| {
-            if matches!(purpose, Purpose::Live(_)) && !is_padding(bytes) {
+            if matches!(purpose, Purpose::Live(_)) && !is_keepalive(bytes) {
                 live_byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             }
         };
@@ -548,4 +608,28 @@ impl LinkTask {
             task,
         })
     }
+}
+
+/// Runs `dial` whenever `progress` has reached `threshold`, until one run ends before `progress` recovers.
+async fn dial_until_recovery<F: Future>(
+    mut progress: watch::Receiver<Progress>,
+    threshold: Progress,
+    dial: impl Fn() -> F,
+) -> F::Output {
+    loop {
+        let _ = progress.wait_for(|progress| *progress >= threshold).await;
+        tokio::select! {
+            biased;
+            Ok(_) = progress.wait_for(|progress| *progress < threshold) => {}
+            replacement = dial() => return replacement,
+        }
+    }
+}
+
+/// Waits for the answer to the first ping of `connection`.
+async fn verify_connection(connection: &Connection) -> Result<(), WireError> {
+    let mut progress = connection.watch_progress();
+    let _ = (progress.wait_for(|progress| *progress != Progress::Unverified)).await;
+    let is_answering = *progress.borrow() == Progress::Answering;
+    is_answering.then_some(()).ok_or(WireError::Closed)
 }

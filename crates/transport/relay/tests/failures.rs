@@ -3,14 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use livetier_relay::{
-    FillError, PathState, Priority, Relay, RelayOptions, RelayRole, Requester,
+    FillError, PathState, Priority, Relay, RelayOptions, RelayRole, Requester, Transport,
     testing::{ProbeMode, ScriptedUpstream, build_definition, build_relay_options},
 };
 use livetier_sequencer::Command;
 use livetier_timeline::{PartKey, PartLookup};
 use livetier_wire::{FetchError, ProbeError, Source};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, split},
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 /// Cancelling a token silences one connection. They are in the order of dialling: control, live,
@@ -68,6 +71,53 @@ async fn live_parts_move_to_quic_after_a_report_of_loss_and_back_when_it_is_sile
         assert_parts_arrive_at_once(&upstream, &relay).await;
         assert_eq!(tcp_switches.lock().len(), 4);
         assert!((2..10).contains(&quic_switches.lock().len()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_connections_to_the_only_upstream_delay_a_live_part_by_less_than_its_hold_back() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        for indices in [0..1, 1..2, 0..3] {
+            for delay_ms in [1, 150, 330] {
+                let ([upstream], _) = create_replicas(1);
+                let (options, switches) = build_switched_options(role, &upstream, usize::MAX);
+                let relay = start_relay(options).await;
+                assert_parts_arrive_at_once(&upstream, &relay).await;
+                sleep(Duration::from_millis(delay_ms)).await;
+                (switches.lock()[indices.clone()].iter()).for_each(CancellationToken::cancel);
+                sleep(Duration::from_millis(333 - delay_ms)).await;
+                let key = upstream.publish_next_part("final", "v0", "part".into());
+                sleep(Duration::from_millis(600)).await;
+                assert_eq!(
+                    relay.get_held_end(key.epoch, key.track),
+                    Some(key.index + 1),
+                    "{role:?}, connections {indices:?}, delay_ms={delay_ms}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_parts_leave_a_slow_quic_path_and_return_to_it_ever_more_rarely() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let ([upstream], _) = create_replicas(1);
+        let mut options = build_relay_options(role, std::slice::from_ref(&upstream));
+        let (connect, dial_count) = (options.connector.clone(), Arc::<Mutex<u32>>::default());
+        let quic_dial_count = dial_count.clone();
+        options.quic_connector = Arc::new(move |name| {
+            *dial_count.lock() += 1;
+            let connecting = connect(name);
+            Box::pin(async move { Ok(limit_response_rate(connecting.await?)) })
+        });
+        let relay = start_relay(options).await;
+        upstream.report_packet_loss();
+        for index in 0..120 {
+            let key = upstream.publish_next_part("final", "v0", vec![0; 10_000].into());
+            sleep(Duration::from_millis(333)).await;
+            assert!(index < 60 || relay.contains_part(key), "{role:?}: {key}");
+        }
+        assert_eq!(*quic_dial_count.lock(), 3, "{role:?}");
     }
 }
 
@@ -239,6 +289,21 @@ async fn lost_part_is_refused_to_a_peer_at_once_and_fetched_again_when_no_peer_h
 }
 
 #[tokio::test(start_paused = true)]
+async fn cold_edge_lists_a_track_whose_newest_part_is_lost_once_it_is_warm() {
+    let (upstreams, _) = create_replicas::<1>(100);
+    let key = upstreams[0].publish_next_part("final", "v0", "lost".into());
+    upstreams[0].remove_bytes(key);
+    let relay = start_relay(build_relay_options(RelayRole::Edge, &upstreams)).await;
+    assert_eq!(relay.get_held_end(key.epoch, key.track), None);
+    let _ = relay.watch_state().wait_for(|state| state.is_warm).await;
+    sleep(Duration::from_millis(300)).await;
+    assert_eq!(
+        relay.get_held_end(key.epoch, key.track),
+        Some(key.index + 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn tail_of_the_same_cluster_keeps_the_loaded_history() {
     let (upstreams, oldest) = create_replicas::<1>(600);
     let relay = start_relay(build_relay_options(RelayRole::Edge, &upstreams)).await;
@@ -357,6 +422,23 @@ async fn delete_stream(upstream: &ScriptedUpstream) {
         .apply_command(Command::DeleteStream { stream })
         .unwrap();
     sleep(Duration::from_millis(50)).await;
+}
+
+/// Passes 10 kB/s from `server`, without a pause that would make it silent.
+fn limit_response_rate(server: Box<dyn Transport>) -> Box<dyn Transport> {
+    let (client_end, proxy_end) = tokio::io::duplex(1 << 16);
+    let ((mut requests, mut client), (mut responses, mut server)) =
+        (split(proxy_end), split(server));
+    tokio::spawn(async move { tokio::io::copy(&mut requests, &mut server).await });
+    tokio::spawn(async move {
+        let mut buffer = [0; 200];
+        while let Ok(length @ 1..) = responses.read(&mut buffer).await
+            && client.write_all(&buffer[..length]).await.is_ok()
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+    Box::new(client_end)
 }
 
 /// Connections after the first `working_count` are silent from their start.

@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use livetier_relay::{
     Fill, FillError, Priority, Relay, RelayRole, Requester, read_clock,
     testing::{ScriptedUpstream, build_definition, build_relay_options},
 };
 use livetier_timeline::PartKey;
 use livetier_wire::FetchError;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 const SEGMENT_PARTS: usize = 6;
 
@@ -241,6 +242,89 @@ async fn edge_sends_overloaded_shields_every_request_of_a_much_smaller_track() {
             .sum::<usize>()
             < 10
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_sends_few_requests_to_a_shield_that_times_out_and_to_one_that_sheds() {
+    let fixture = Fixture::start(RelayRole::Edge, 6100).await;
+    let (mut scripts, mut counts) = (Vec::new(), [0; 2]);
+    for msn in 0..6000 {
+        let key = fixture.get_key(6 * msn);
+        scripts.push(fixture.upstreams[0].script_fetch(key));
+        fixture.upstreams[1].script_refusal(key, FetchError::OVERLOADED);
+        let deadline = read_clock() + Duration::from_millis(850);
+        let (priority, requester) = (Priority::Rewind, Requester::Downstream);
+        let fills = (fixture.relay).get_parts(key, 6, priority, requester, Some(deadline));
+        tokio::spawn(sleep_until(deadline.into()).map(|()| drop(fills)));
+        sleep(Duration::from_millis(1)).await;
+        if msn == 2000 {
+            counts = (fixture.upstreams.each_ref()).map(|upstream| upstream.get_fetches().len());
+        }
+    }
+    // In 4 s, with 5 and 50 segments a second.
+    for (index, expected) in [10..25, 150..220].into_iter().enumerate() {
+        let count = fixture.upstreams[index].get_fetches().len() - counts[index];
+        assert!(
+            expected.contains(&count),
+            "shield {index} got {count} requests"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_limits_the_refused_requests_of_a_much_smaller_track_too() {
+    let upstream = ScriptedUpstream::new();
+    upstream.create_stream("final", build_definition(2));
+    let tracks = [("v0", 1000), ("v1", 10)].map(|(track, length)| {
+        let publish_part = |_| upstream.publish_next_part("final", track, vec![0; length].into());
+        Vec::from_iter((0..6 * 1100).map(publish_part))
+    });
+    let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
+    let (relay, _) = Relay::start(options);
+    sleep(Duration::from_secs(2)).await;
+    let (initial_count, mut fills) = (upstream.get_fetches().len(), Vec::new());
+    for index in (0..6000).step_by(6) {
+        for key in tracks.iter().map(|keys| keys[index]) {
+            upstream.script_refusal(key, FetchError::OVERLOADED);
+            fills.push(relay.get_parts(key, 6, Priority::Rewind, Requester::Downstream, None));
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    let count = upstream.get_fetches().len() - initial_count;
+    assert!((95..110).contains(&count), "{count} requests");
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_refuses_no_rewind_once_the_retry_after_of_its_limited_shields_has_ended() {
+    let fixture = Fixture::start(RelayRole::Edge, 1300).await;
+    for upstream in &fixture.upstreams {
+        upstream.script_refusal(fixture.get_key(0), FetchError::OVERLOADED);
+    }
+    let mut answered_fills = Vec::new();
+    for msn in 0..1200 {
+        // So no completion raises the limits.
+        let key = fixture.get_key(6 * msn);
+        for upstream in fixture.upstreams.iter().filter(|_| msn > 0) {
+            let script = upstream.script_fetch(key);
+            let send_part = move |()| script.send_chunk(build_part(key.index));
+            tokio::spawn(sleep(Duration::from_millis(550)).map(send_part));
+        }
+        let fills = fixture.request_segment(msn);
+        answered_fills.extend(fills.into_iter().filter(|_| msn >= 750));
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_complete(answered_fills).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_request_overtakes_the_rewinds_that_wait_for_the_engine() {
+    let fixture = Fixture::start(RelayRole::Edge, 2100).await;
+    let initial_count = fixture.upstreams[0].get_fetches().len();
+    let _rewinds = Vec::from_iter((1..2000).map(|msn| fixture.request_segment(msn)));
+    let fill = fixture.relay.get_part(fixture.get_key(0), Priority::Live);
+    fill.wait_for_result().await.unwrap();
+    let count = fixture.upstreams[0].get_fetches().len() - initial_count;
+    assert!(count < 200, "{count} rewinds preceded the live part");
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,15 +13,16 @@ use std::{
 };
 
 use livetier_relay::{
-    FillError, LoadReport, Priority, Relay, RelayOptions, RelayRole, Transport,
+    Event, FillError, LoadReport, Priority, Relay, RelayOptions, RelayRole, Transport,
     testing::{
-        ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
+        ProbeMode, ScriptedUpstream, build_definition, build_relay_options, connect_in_memory,
+        wait_until,
     },
 };
 use livetier_sequencer::Command;
 use livetier_shield::Shield;
 use livetier_timeline::{Epoch, PartKey, Stream, TrackId};
-use livetier_wire::{CallerRole, Server, Source};
+use livetier_wire::{CallerRole, ProbeError, Server, Source};
 use rand::{prelude::*, rngs::Xoshiro256PlusPlus};
 use tokio::time::sleep;
 use tokio_util::{io::InspectReader, sync::CancellationToken};
@@ -48,6 +49,48 @@ async fn unwatched_streams_cost_an_edge_no_bytes_and_a_shield_no_fetches() {
     }
     // The cursor still advances with the answers to probes.
     assert!(byte_counts[1] < 2 * byte_counts[0], "{byte_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_edge_loads_a_stream_from_a_shield_that_is_behind_it_and_confirms_only_the_current_one()
+ {
+    let shields = [(); 2].map(|()| ScriptedUpstream::new());
+    let [epoch, _] = ["earlier", "final"].map(|stream| {
+        let epochs = shields.each_ref().map(|shield| {
+            let epoch = shield.create_stream(stream, build_definition(1));
+            shield.publish_next_part(stream, "v0", "first".into());
+            epoch
+        });
+        epochs[0]
+    });
+    let (edge, mut events) = Relay::start(build_relay_options(RelayRole::Edge, &shields));
+    sleep(Duration::from_secs(2)).await;
+    shields[1].set_probe_mode(ProbeMode::Fail(ProbeError::NoLeader));
+    shields[0].publish_next_part("earlier", "v0", "second".into());
+    // The second shield never had this stream.
+    let newest_epoch = shields[0].create_stream("newest", build_definition(1));
+    sleep(Duration::from_secs(1)).await;
+    shields[0].set_running(false);
+    assert!(!list_loaded_streams(&edge).contains(&epoch));
+    edge.request_stream(newest_epoch);
+    sleep(Duration::from_millis(10)).await;
+    edge.request_stream(epoch);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(edge.get_held_end(epoch, TrackId(0)), None);
+    sleep(Duration::from_millis(1500)).await;
+    assert_eq!(edge.get_held_end(epoch, TrackId(0)), Some(1));
+    let fill = edge.get_part(build_key(epoch, 0), Priority::Rewind);
+    assert_eq!(fill.wait_for_result().await, Ok("first".into()));
+
+    while events.try_recv().is_ok() {}
+    shields[0].set_running(true);
+    while let Some(event) = events.recv().await
+        && event != (Event::StreamReplaced { epoch })
+    {
+        assert!(!matches!(event, Event::Confirmed(_)), "{event:?}");
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(edge.get_held_end(epoch, TrackId(0)), Some(2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use livetier_timeline::{Epoch, PartKey, Record, Timeline, TrackChange};
+use livetier_timeline::{Epoch, PartKey, Record, TrackChange};
 use tokio::sync::{Notify, futures::Notified, watch};
 
-use crate::{ClusterId, Cursor, Demand, FeedMessage};
+use crate::Demand;
 
 /// About 2 minutes of 50 reference streams. A follower that is further behind receives a tail.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
@@ -73,29 +73,12 @@ impl Backlog {
         self.buckets.iter().for_each(Notify::notify_waiters);
     }
 
-    /// Returns the message that follows a follower's `cursor`, if there is one yet, and advances
-    /// `cursor`. `cluster` and `timeline` are those of the source.
-    pub fn get_feed_message(
-        &self,
-        cluster: ClusterId,
-        timeline: &Timeline,
-        cursor: &mut Option<Cursor>,
-    ) -> Option<FeedMessage> {
-        if let Some(cursor) = cursor.as_mut().filter(|cursor| cursor.cluster == cluster)
-            && let Some(records) = self.window.borrow().read_after(cursor.sequence)
-        {
-            let after = *cursor;
-            cursor.sequence += records.len() as u64;
-            return (!records.is_empty()).then_some(FeedMessage::Records { after, records });
-        }
-        *cursor = Some(Cursor {
-            cluster,
-            sequence: timeline.sequence(),
-        });
-        Some(FeedMessage::Tail {
-            cluster,
-            timeline: Box::new(timeline.to_tail()),
-        })
+    /// Returns the next batch of records after `sequence`, which is empty if the follower is level or
+    /// ahead. `None` means that those records were dropped.
+    pub fn read_records(&self, sequence: u64) -> Option<Vec<Record>> {
+        let window = self.window.borrow();
+        let records = window.iter_after(sequence)?.take(MAX_BATCH_RECORDS);
+        Some(records.cloned().collect())
     }
 
     /// What the source's feeds have subscribed to.
@@ -139,17 +122,6 @@ impl Backlog {
 }
 
 impl Window {
-    /// Returns the next batch after `sequence`, which is empty if the follower is level or ahead.
-    /// `None` means that those records were dropped.
-    fn read_after(&self, sequence: u64) -> Option<Vec<Record>> {
-        Some(
-            self.iter_after(sequence)?
-                .take(MAX_BATCH_RECORDS)
-                .cloned()
-                .collect(),
-        )
-    }
-
     fn iter_after(&self, sequence: u64) -> Option<impl Iterator<Item = &Record>> {
         let offset = sequence.checked_sub(self.base_sequence)?;
         Some((self.records).range(offset.min(self.records.len() as u64) as usize..))
@@ -205,15 +177,11 @@ mod tests {
     fn records_after_a_skipped_sequence_replace_the_earlier_ones() {
         let backlog = Backlog::default();
         backlog.append_records(2, &[create_record(1), create_record(2)]);
-        assert_eq!(
-            backlog.window.borrow().read_after(1),
-            Some(vec![create_record(2)])
-        );
+        assert_eq!(backlog.read_records(1), Some(vec![create_record(2)]));
         backlog.append_records(9, &[create_record(9)]);
-        let window = backlog.window.borrow();
-        assert_eq!(window.read_after(2), None);
-        assert_eq!(window.read_after(8), Some(vec![create_record(9)]));
-        assert_eq!(window.read_after(50), Some(vec![]));
+        assert_eq!(backlog.read_records(2), None);
+        assert_eq!(backlog.read_records(8), Some(vec![create_record(9)]));
+        assert_eq!(backlog.read_records(50), Some(vec![]));
     }
 
     #[test]

@@ -22,9 +22,9 @@ use livetier_timeline::Segment;
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, watch},
+    sync::{Mutex, Notify, OwnedMappedMutexGuard, OwnedMutexGuard, watch},
 };
-use tokio_util::{io::InspectReader, sync::CancellationToken};
+use tokio_util::io::InspectReader;
 
 pub use crate::progress::Progress;
 use crate::{
@@ -49,7 +49,7 @@ pub struct Connection {
     sender: SendRequest<Bytes>,
     monitor: Arc<ProgressMonitor>,
     is_padded: Arc<AtomicBool>,
-    loss_report: CancellationToken,
+    loss_reports: Arc<Notify>,
     /// Set by the first subscription at a server of protocol version 3.
     mirror: Arc<Mutex<Option<Mirror>>>,
 }
@@ -120,7 +120,7 @@ impl Connection {
                 sender,
                 monitor,
                 is_padded,
-                loss_report: CancellationToken::new(),
+                loss_reports: Arc::default(),
                 mirror: Arc::default(),
             },
             future,
@@ -137,9 +137,9 @@ impl Connection {
         self.monitor.progress.subscribe()
     }
 
-    /// Waits until the server has reported that this connection loses packets, and that it accepts QUIC.
+    /// Waits until the next response reports that this connection loses packets, and that it accepts QUIC.
     pub async fn wait_for_loss_report(&self) {
-        self.loss_report.cancelled().await;
+        self.loss_reports.notified().await;
     }
 
     /// Follows the records after the cursor of `request`. Without a cursor, they begin with a tail.
@@ -235,7 +235,7 @@ impl Connection {
         }
         let (response, _) = check_status(response).await?;
         if response.headers().contains_key(LOSS_HEADER) {
-            self.loss_report.cancel();
+            self.loss_reports.notify_waiters();
         }
         let headers = (response.headers().get(PARTS_HEADER))
             .and_then(|value| {

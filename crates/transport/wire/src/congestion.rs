@@ -41,7 +41,7 @@ pub(crate) struct RestartingTransport {
 }
 
 impl RestartingTransport {
-    /// Sets `is_lossy` when the path has lost packets.
+    /// Sets `is_lossy` while the current or the previous window has lost packets.
     pub(crate) fn new(stream: TlsStream<TcpStream>, is_lossy: Arc<AtomicBool>) -> Self {
         Self {
             stream,
@@ -60,10 +60,10 @@ impl RestartingTransport {
         let counts = count_segments(self.stream.get_ref().0)?;
         let sent_count = counts.sent.wrapping_sub(self.window_start.sent);
         let lost_count = counts.lost.saturating_sub(self.window_start.lost);
-        if lost_count >= MIN_LOST_SEGMENTS * (sent_count / LOSS_WINDOW_SEGMENTS).max(1) {
-            self.is_lossy.store(true, Ordering::Relaxed);
-        }
+        let is_lossy = lost_count >= MIN_LOST_SEGMENTS * (sent_count / LOSS_WINDOW_SEGMENTS).max(1);
+        self.is_lossy.fetch_or(is_lossy, Ordering::Relaxed);
         if sent_count >= LOSS_WINDOW_SEGMENTS {
+            self.is_lossy.store(is_lossy, Ordering::Relaxed);
             self.window_start = counts;
         }
         Ok(())

@@ -23,6 +23,7 @@ mod receipts;
 mod server;
 mod session;
 mod source;
+mod tails;
 
 pub use backlog::Backlog;
 pub use connection_map::ConnectionMap;
@@ -34,7 +35,7 @@ pub use message::{
     AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, FeedRequest, HistoryRequest, Probe,
     ProbeAnswer, ProbeError, Selection, Subscription,
 };
-pub use padding::is_padding;
+pub use padding::is_keepalive;
 pub use precedence::RewindPause;
 pub use quic::QuicTransport;
 pub use receipts::Receipts;

@@ -94,6 +94,10 @@ pub struct Subscription {
     pub missing: BTreeSet<Epoch>,
     /// Those of `streams` that viewers request, which the source therefore prefetches.
     pub watched: BTreeSet<Epoch>,
+    /// The edge has no path to a quorum, so a source that is behind it may not catch up. Such a source
+    /// sends [`FeedMessage::EarlierStreams`].
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub accepts_earlier_streams: bool,
 }
 
 /// The records of a subscribed feed from `after` up to `end_sequence`.
@@ -127,6 +131,11 @@ pub enum FeedMessage {
     },
     /// Takes the place of `Records` in a feed with a subscription.
     Selection(Selection),
+    /// The tails of the subscription's missing streams, as of a sequence before the follower's cursor.
+    EarlierStreams {
+        cluster: ClusterId,
+        streams: Vec<Stream>,
+    },
 }
 
 /// Asks what is committed now.

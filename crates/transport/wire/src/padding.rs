@@ -23,6 +23,9 @@ use tokio::{
 
 /// An HTTP/2 frame without a payload, of a type that a receiver must ignore (RFC 9113, section 4.1).
 const PADDING_FRAME: [u8; 9] = [0, 0, 0, 0xfa, 0, 0, 0, 0, 0];
+/// The length and the type of a PING frame.
+const PING_PREFIX: [u8; 4] = [0, 0, 8, 6];
+const PING_BYTES: usize = 17;
 /// From the last write or read.
 const PADDING_DELAYS_MS: [u64; 4] = [10, 20, 40, 80];
 
@@ -38,8 +41,21 @@ pub(crate) struct PaddedTransport<T> {
     timer: Pin<Box<Sleep>>,
 }
 
+/// Whether `bytes`, the result of one read, are only padding and pings.
+pub fn is_keepalive(mut bytes: &[u8]) -> bool {
+    loop {
+        bytes = match bytes.strip_prefix(&PADDING_FRAME) {
+            Some(rest) => rest,
+            None if bytes.starts_with(&PING_PREFIX) && bytes.len() >= PING_BYTES => {
+                &bytes[PING_BYTES..]
+            }
+            None => return bytes.is_empty(),
+        };
+    }
+}
+
 /// Whether `bytes`, the result of one read, are only the other end's padding.
-pub fn is_padding(bytes: &[u8]) -> bool {
+fn is_padding(bytes: &[u8]) -> bool {
     (bytes.chunks(PADDING_FRAME.len())).all(|frame| frame == PADDING_FRAME)
 }
 

@@ -38,6 +38,7 @@ use crate::{
     precedence::PausedTransport,
     quic::QuicListener,
     session::Session,
+    tails::TailQueue,
 };
 
 /// Allows about 4,000 unread probes. The default closes the connection at about 130.
@@ -53,6 +54,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Server<S> {
     pub(crate) source: Arc<S>,
     pub(crate) loads: Mutex<LoadRegistry>,
+    pub(crate) tails: TailQueue,
     pub(crate) shutdown: CancellationToken,
     /// Locks the timeline for connections that have moved to [`Source::get_rewind_runtime`].
     pub(crate) main_runtime: tokio::runtime::Handle,
@@ -67,6 +69,7 @@ impl<S: Source> Server<S> {
         Arc::new(Self {
             source,
             loads: Mutex::default(),
+            tails: TailQueue::new(),
             shutdown,
             main_runtime: tokio::runtime::Handle::current(),
             callers: Mutex::default(),

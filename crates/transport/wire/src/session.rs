@@ -22,6 +22,7 @@ use crate::{
     Caller, CallerRole, Cursor, Feed, FeedRequest, FetchError, FetchRequest, HistoryRequest,
     LOSS_HEADER, LoadReplica, LoadReport, OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe,
     ProbeAnswer, Server, Source, Tier, WireError,
+    feed::FeedStep,
     framing::{
         MAX_FEED_REQUEST_BYTES, MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset,
         send_bytes,
@@ -122,12 +123,23 @@ impl<S: Source> Session<S> {
             (backlog.watch_records(), self.answered_cursor.subscribe());
         loop {
             let answered = *answers.borrow_and_update();
-            let message = source.read_timeline(|cluster, timeline| {
-                feed.poll_message(backlog, cluster, timeline, answered)
+            let step = source.read_timeline(|cluster, timeline| {
+                feed.poll_step(backlog, cluster, timeline, answered)
             });
-            if let Some(message) = message.flatten() {
-                send_bytes(&mut stream, encode_message(&message)?, false).await?;
-                continue;
+            match step.flatten() {
+                Some(FeedStep::Send(message)) => {
+                    send_bytes(&mut stream, encode_message(&message)?, false).await?;
+                    continue;
+                }
+                Some(FeedStep::SendTail(scope)) => {
+                    let tail = self.server.tails.create_tail(source, scope);
+                    if let Some(tail) = run_until_reset(&mut stream, tail).await? {
+                        feed.continue_after_tail(tail.cursor);
+                        tail.send_to(&mut stream).await?;
+                        continue;
+                    }
+                }
+                None => {}
             }
             let change = async {
                 tokio::select! {

@@ -8,7 +8,23 @@ use crate::Event;
 
 impl Engine {
     pub(super) fn handle_feed_message(&mut self, id: UpstreamId, message: FeedMessage) {
+        let cursor = self.follower.get_feed_cursor();
+        let may_advance = match &message {
+            FeedMessage::Subscribed { .. } | FeedMessage::EarlierStreams { .. } => false,
+            FeedMessage::Selection(selection) => {
+                cursor.is_none_or(|cursor| cursor.sequence < selection.end_sequence)
+            }
+            FeedMessage::Tail { .. } | FeedMessage::Records { .. } => true,
+        };
+        if may_advance {
+            self.unload_earlier_streams();
+        }
         let outcome = match message {
+            FeedMessage::EarlierStreams { cluster, streams } if self.is_isolated() => {
+                let missing = &self.subscriber.subscription().missing;
+                (self.follower).apply_earlier_streams(cluster, streams, missing, &self.environment)
+            }
+            FeedMessage::EarlierStreams { .. } => FeedOutcome::Ignored,
             FeedMessage::Subscribed { streams, standby } => {
                 let guard = self.environment.shared.timeline.read();
                 let timeline = guard.as_ref().map(|(_, timeline)| timeline);
@@ -62,6 +78,21 @@ impl Engine {
         }
         let standby = self.find_standby();
         self.selection.remove_idle_streams(standby, now);
+        if self.subscriber.set_isolated(self.is_isolated()) {
+            self.upstreams.reopen_feeds(None, &mut self.environment);
+        }
+    }
+
+    /// Unloads the streams that may lack records. The next update of the subscription loads them again.
+    pub(super) fn unload_earlier_streams(&mut self) {
+        for stream in self.follower.unload_earlier_streams(&self.environment) {
+            self.handle_replaced_stream(stream.epoch);
+            self.subscriber.mark_outdated();
+        }
+    }
+
+    fn is_isolated(&self) -> bool {
+        (self.follower).is_isolated(self.started_at, self.environment.now)
     }
 
     /// Applies the changes of the selection to the prefetcher, and at an edge to the timeline and the feeds.

@@ -22,7 +22,6 @@ use super::{
 };
 
 /// A connection has stalled once it has been idle for this long, or for half of its transfer.
-/// The pings of an idle connection are further apart.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(340);
 /// On a full link, a connection is expected to get at least the total divided by this.
 const MAX_SHARE_DIVISOR: u64 = 4;

@@ -4,16 +4,23 @@
 //! a cluster, only a higher sequence is accepted. The cluster changes only on the evidence of a
 //! probe, which a cluster without a quorum cannot answer.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
 
-use livetier_timeline::{ApplyError, Epoch, Record, Timeline};
+use livetier_timeline::{ApplyError, Epoch, Record, Stream, Timeline};
 use livetier_wire::{ClusterId, Cursor, Selection};
 
 use super::{Environment, upstream::MAX_PENDING_PROBES};
-use crate::{Confirmation, Event};
+use crate::{Confirmation, Event, Shared};
 
 /// How long the followed cluster must have answered no probe before another one replaces it.
 const CLUSTER_CHANGE_DELAY: Duration = Duration::from_secs(1);
+
+/// No viewer's request waits this long for its stream, so an older confirmation decides none.
+const MIN_ISOLATION_DURATION: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -27,6 +34,8 @@ pub(super) struct Follower {
     unapplied_answers: Vec<(Confirmation, bool)>,
     confirmation: Option<Confirmation>,
     direct_confirmation: Option<Confirmation>,
+    /// The loaded streams that may lack some records up to `cursor`. No confirmation covers them.
+    earlier_streams: Vec<Epoch>,
 }
 
 pub(super) enum FeedOutcome {
@@ -248,13 +257,7 @@ impl Follower {
             .iter()
             .map(|stream| stream.epoch)
             .collect();
-        for stream in selection.streams {
-            // A viewer is waiting, so the parts so far are listed before they are held.
-            for (id, track) in stream.iter_media_tracks() {
-                (shared.cache.lock()).set_held_end((stream.epoch, id), track.part_indices().end);
-            }
-            timeline.load_stream(stream);
-        }
+        load_streams(selection.streams, timeline, shared);
         FeedOutcome::Applied {
             last_sequence: cursor.sequence,
             records,
@@ -262,11 +265,68 @@ impl Follower {
         }
     }
 
+    /// Whether no probe has succeeded for so long that a stream may be loaded without its newest records.
+    pub(super) fn is_isolated(&self, started_at: Instant, now: Instant) -> bool {
+        let answered_at = self
+            .newest_answer
+            .map_or(started_at, |answer| answer.sent_at);
+        now >= answered_at + MIN_ISOLATION_DURATION
+    }
+
+    /// Loads `streams`, which are as of an earlier sequence, if they are `missing`. Their stored parts
+    /// can then be served. [`Self::unload_earlier_streams`] must precede any new record or probe answer.
+    pub(super) fn apply_earlier_streams(
+        &mut self,
+        cluster: ClusterId,
+        mut streams: Vec<Stream>,
+        missing: &BTreeSet<Epoch>,
+        environment: &Environment,
+    ) -> FeedOutcome {
+        streams.retain(|stream| missing.contains(&stream.epoch));
+        let mut guard = environment.shared.timeline.write();
+        let Some((_, timeline)) =
+            (guard.as_mut()).filter(|(current, _)| *current == cluster && !streams.is_empty())
+        else {
+            return FeedOutcome::Ignored;
+        };
+        let loaded_streams = Vec::from_iter(streams.iter().map(|stream| stream.epoch));
+        self.earlier_streams.extend(&loaded_streams);
+        load_streams(streams, timeline, &environment.shared);
+        FeedOutcome::Applied {
+            last_sequence: timeline.sequence(),
+            records: Vec::new(),
+            loaded_streams,
+        }
+    }
+
+    /// Returns the streams that it has unloaded.
+    pub(super) fn unload_earlier_streams(&mut self, environment: &Environment) -> Vec<Stream> {
+        let unload_stream = |epoch| {
+            (environment.shared.timeline.write().as_mut())?
+                .1
+                .unload_stream(epoch)
+        };
+        self.earlier_streams
+            .drain(..)
+            .filter_map(unload_stream)
+            .collect()
+    }
+
     fn request_tail(&mut self, error: ApplyError) -> FeedOutcome {
         let sequence = self.cursor.map(|cursor| cursor.sequence + 1);
         tracing::error!(%error, sequence, "a record does not apply; requesting a tail");
         self.needs_tail = true;
         FeedOutcome::Invalid
+    }
+}
+
+fn load_streams(streams: Vec<Stream>, timeline: &mut Timeline, shared: &Shared) {
+    for stream in streams {
+        // A viewer is waiting, so the parts so far are listed before they are held.
+        for (id, track) in stream.iter_media_tracks() {
+            (shared.cache.lock()).set_held_end((stream.epoch, id), track.part_indices().end);
+        }
+        timeline.load_stream(stream);
     }
 }
 

@@ -19,6 +19,9 @@ use crate::Fill;
 /// The fetches that run at once for one part, or for one page of history.
 pub(super) const MAX_ATTEMPTS: usize = 3;
 
+/// Viewers have stalled once a live part is this late.
+const MAX_LIVE_DELAY: Duration = Duration::from_secs(1);
+
 pub(super) struct Job {
     pub(super) fill: Arc<Fill>,
     pub(super) priority: Priority,
@@ -201,6 +204,10 @@ impl Job {
         let continues_segment = self.continues_segment && !self.is_lost;
         let (serial, range_progress) =
             environment.start_fetch(upstream, request, continues_segment);
+        if priority == Priority::Rewind {
+            let length = self.header.map(|header| header.length);
+            environment.throttle.record_requested_part(upstream, length);
+        }
         let checkpoint = Checkpoint::new(offset, upstream, upstreams, environment.now);
         if self.is_lost
             && upstreams
@@ -244,6 +251,38 @@ impl Job {
             .checked_duration_since(now)?
             .saturating_sub(round_trip);
         timeout.as_millis().try_into().ok()
+    }
+
+    /// Iterates over the upstreams that have not answered a rewind by the deadline that it stated.
+    pub(super) fn iter_timed_out_upstreams(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = UpstreamId> {
+        let deadline = (self.fill.get_start_deadline()).filter(|deadline| now >= *deadline);
+        let attempts = self.attempts.iter().filter(move |attempt| {
+            attempt.priority == Priority::Rewind
+                && Some(attempt.started_at) < deadline
+                && !attempt.range_progress.has_chunks()
+        });
+        attempts.map(|attempt| attempt.upstream)
+    }
+
+    /// Reports the upstreams that answer probes, but have not supplied a live part that is long overdue.
+    pub(super) fn report_late_media(&self, upstreams: &Upstreams, environment: &mut Environment) {
+        let is_late =
+            (self.due_at).is_some_and(|due_at| environment.now >= due_at + MAX_LIVE_DELAY);
+        for attempt in self
+            .attempts
+            .iter()
+            .filter(|_| is_late && !self.is_progressing)
+        {
+            let upstream = upstreams.get(attempt.upstream);
+            if attempt.priority == Priority::Live
+                && upstream.is_some_and(|upstream| upstream.health == Health::Healthy)
+            {
+                environment.push_action(Action::ReportLateMedia(attempt.upstream));
+            }
+        }
     }
 
     /// Asks one more peer for a lost part for each that has refused it, so that the search takes

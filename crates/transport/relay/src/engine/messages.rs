@@ -110,6 +110,8 @@ pub enum Action {
     RemoveUpstream(UpstreamId),
     /// While set, try to replace the silent connections with new ones.
     SetReconnecting(UpstreamId, bool),
+    /// The upstream answers probes, but its live parts come too late for viewers.
+    ReportLateMedia(UpstreamId),
     SendProbe(UpstreamId, Probe),
     /// Replaces any open feed of the upstream.
     OpenFeed(UpstreamId, FeedRequest),

@@ -43,13 +43,14 @@ use self::{
     estimator::CHECK_INTERVAL,
     follower::Follower,
     history::HistoryLoader,
-    policy::{Policy, select_policy},
+    policy::{Policy, REWIND_BATCH_SIZE, select_policy},
     prefetch::Prefetcher,
     ranges::RangeProgress,
     selection::StreamSelection,
     subscriber::Subscriber,
     throttle::RewindThrottle,
     transfers::Transfers,
+    upstream::Health,
     upstreams::Upstreams,
 };
 use crate::{Event, Freshness, RelayState, Shared};
@@ -77,6 +78,7 @@ pub struct Engine {
     transfers: Transfers,
     prefetcher: Prefetcher,
     is_warm: bool,
+    started_at: Instant,
     tick_count: u64,
     next_tick_at: Instant,
     next_deadline: Instant,
@@ -113,7 +115,7 @@ impl Engine {
                 actions: VecDeque::new(),
                 attempt_count: 0,
                 range_progress: RangeProgress::new(now),
-                throttle: RewindThrottle::new(now),
+                throttle: RewindThrottle::default(),
                 pauses_rewinds: false,
                 cluster: None,
                 starved_until: now,
@@ -126,6 +128,7 @@ impl Engine {
             transfers: Transfers::default(),
             prefetcher: Prefetcher::default(),
             is_warm: false,
+            started_at: now,
             tick_count: 0,
             next_tick_at: now,
             next_deadline: now,
@@ -136,6 +139,9 @@ impl Engine {
     /// Processes one input.
     pub fn handle_input(&mut self, input: Input, now: Instant) {
         self.environment.now = now;
+        if matches!(&input, Input::ProbeAnswered(_, answer) if answer.commit.is_ok()) {
+            self.unload_earlier_streams();
+        }
         let Self {
             environment,
             upstreams,
@@ -232,6 +238,7 @@ impl Engine {
         if self.resumes_at.is_none() {
             environment.shared.metrics.is_fresh.set(is_fresh.into());
             if upstreams.update_ranking(environment) {
+                environment.limit_failing_shields(upstreams);
                 transfers.leave_impaired_upstreams(upstreams, environment);
             }
             upstreams.update_feeds(
@@ -243,6 +250,7 @@ impl Engine {
             );
             transfers.handle_timeouts(upstreams, environment);
         }
+        transfers.resolve_held_rewinds(upstreams, environment);
         congestion::update_rewind_pause(transfers.jobs(), upstreams, environment);
         upstreams.send_urgent_probes(environment);
         if now >= self.next_tick_at {
@@ -309,9 +317,6 @@ impl Engine {
     fn handle_tick(&mut self) {
         self.next_tick_at = self.environment.now + TICK_INTERVAL;
         self.tick_count += 1;
-        while let Some(fill) = (self.environment.throttle).pop_refused_fill(self.environment.now) {
-            self.transfers.refuse_request(fill, &mut self.environment);
-        }
         self.upstreams
             .send_periodic_probes(self.tick_count, &mut self.environment);
         self.transfers
@@ -329,6 +334,19 @@ impl Engine {
 }
 
 impl Environment {
+    /// A shield that stops answering probes during a burst of rewinds may be overloaded by them. Its
+    /// fetches move away before they time out.
+    fn limit_failing_shields(&mut self, upstreams: &Upstreams) {
+        for (id, shield) in upstreams.iter_ranked() {
+            if !self.policy.has_followers()
+                && shield.health == Health::Failing
+                && shield.count_rewinds() >= REWIND_BATCH_SIZE
+            {
+                self.throttle.record_timeout(id, self.now);
+            }
+        }
+    }
+
     fn push_action(&mut self, action: Action) {
         self.actions.push_back(action);
     }

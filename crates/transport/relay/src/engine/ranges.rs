@@ -20,6 +20,7 @@ struct RangeState {
     /// The time of the request's start or of its newest chunk. An attempt that waits behind earlier
     /// parts of its request is not slow while those arrive.
     progressed_at: Instant,
+    has_chunks: bool,
     has_several_parts: bool,
 }
 
@@ -27,12 +28,18 @@ impl RangeProgress {
     pub(super) fn new(now: Instant) -> Self {
         Self(Arc::new(Mutex::new(RangeState {
             progressed_at: now,
+            has_chunks: false,
             has_several_parts: false,
         })))
     }
 
     pub(super) fn record_chunk(&self, now: Instant) {
-        self.0.lock().progressed_at = now;
+        let mut state = self.0.lock();
+        (state.progressed_at, state.has_chunks) = (now, true);
+    }
+
+    pub(super) fn has_chunks(&self) -> bool {
+        self.0.lock().has_chunks
     }
 
     pub(super) fn get_time(&self) -> Instant {

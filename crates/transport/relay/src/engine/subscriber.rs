@@ -51,6 +51,13 @@ impl Subscriber {
         !self.subscription.missing.is_empty()
     }
 
+    /// Sets [`Subscription::accepts_earlier_streams`]. Returns whether the feeds must be opened again.
+    pub(super) fn set_isolated(&mut self, is_isolated: bool) -> bool {
+        let was_isolated =
+            std::mem::replace(&mut self.subscription.accepts_earlier_streams, is_isolated);
+        is_isolated && !was_isolated && self.is_loading()
+    }
+
     pub(super) fn mark_outdated(&mut self) {
         self.is_outdated = true;
     }
@@ -107,6 +114,7 @@ impl Subscriber {
             streams,
             missing,
             watched,
+            ..
         } = &mut self.subscription;
         streams.retain(|&epoch| timeline.find_name(epoch).is_some());
         missing.retain(|&epoch| streams.contains(&epoch) && timeline.is_unloaded(epoch));
@@ -116,7 +124,8 @@ impl Subscriber {
     }
 
     pub(super) fn needs_update(&self) -> bool {
-        self.is_outdated && !self.is_loading()
+        // A stream that no reachable shield has must not block the others.
+        self.is_outdated && (!self.is_loading() || self.subscription.accepts_earlier_streams)
     }
 
     /// Subscribes to `selection`, or to a part of it if much is missing. Returns whether the feeds
@@ -140,6 +149,7 @@ impl Subscriber {
             watched: watched.collect(),
             streams,
             missing,
+            accepts_earlier_streams: self.subscription.accepts_earlier_streams,
         };
         self.update_coverage(timeline);
         self.is_outdated = false;

@@ -115,11 +115,27 @@ impl Transfers {
         );
     }
 
-    /// Fails a rewind's fill, unless it has a job or a result already.
-    pub(super) fn refuse_request(&mut self, fill: Arc<Fill>, environment: &mut Environment) {
-        if fill.get_result().is_none() && self.jobs.get_job(fill.key()).is_none() {
-            let job = Job::new(fill, Priority::Rewind, true, environment.now);
-            self.abort_job(*job, FillError::Unavailable, environment);
+    /// Starts the held rewinds that the throttle allows now, and fails those that have waited too long.
+    pub(super) fn resolve_held_rewinds(
+        &mut self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        let now = environment.now;
+        environment.throttle.update_limits(upstreams, now);
+        while let Some(fills) = environment.throttle.pop_released_request(upstreams, now) {
+            for fill in fills {
+                let (priority, requester) = (Priority::Rewind, Requester::Downstream);
+                self.handle_request(fill, priority, requester, upstreams, environment);
+            }
+        }
+        while let Some(fills) = environment.throttle.pop_refused_request(now) {
+            for fill in fills {
+                if fill.get_result().is_none() && self.jobs.get_job(fill.key()).is_none() {
+                    let job = Job::new(fill, Priority::Rewind, true, now);
+                    self.abort_job(*job, FillError::Unavailable, environment);
+                }
+            }
         }
     }
 
@@ -205,6 +221,9 @@ impl Transfers {
                     .remove_unread_fill(&job.fill)
         });
         for mut job in jobs {
+            for id in job.iter_timed_out_upstreams(environment.now) {
+                environment.throttle.record_timeout(id, environment.now);
+            }
             job.close_attempts(environment);
             self.finished_keys
                 .push((job.fill.key(), job.priority, false));
@@ -300,6 +319,10 @@ impl Transfers {
                 if job.priority == Priority::Live {
                     job.log_completion(index, upstreams, now);
                 }
+                let attempt = &job.attempts[index];
+                if attempt.priority == Priority::Rewind {
+                    (environment.throttle).record_completed_part(attempt.upstream, header.length);
+                }
                 self.hedger.record_success(&job, index, upstreams, now);
                 if environment.policy.has_followers() {
                     environment.push_action(Action::WriteDisk(header, bytes));
@@ -378,6 +401,7 @@ impl Transfers {
             };
             (job.is_progressing, job.check_at) = (is_progressing, None);
             job.apply_range_progress();
+            job.report_late_media(upstreams, environment);
             let origin_attempt = job.find_origin_attempt(upstreams);
             let idle_timeout = origin_attempt.map_or(IDLE_TIMEOUT, |_| ORIGIN_IDLE_TIMEOUT);
             if is_progressing {
@@ -453,8 +477,11 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
+        let id = job.attempts[index].upstream;
         // One unreadable part causes the refusal of its whole request, so each part is retried alone.
+        // At an overloaded shield, that would multiply the requests.
         let is_shared_refusal = matches!(error, Some(FetchError::Unavailable { .. }))
+            && !(job.priority == Priority::Rewind && environment.throttle.is_limited(id))
             && job.attempts[index].range_progress.has_several_parts();
         job.continues_segment &= !is_shared_refusal;
         let upstream = upstreams.get_mut(job.close_attempt(index, environment));
@@ -479,7 +506,10 @@ impl Transfers {
             }
             (Some(FetchError::Overloaded { retry_after }), Some(upstream)) => {
                 // The remainder is for the transit of this refusal and of the ones that it causes.
-                upstream.overloaded_until = environment.now + retry_after * 3 / 4
+                upstream.overloaded_until = environment.now + retry_after * 3 / 4;
+                if !environment.policy.has_followers() {
+                    environment.throttle.record_overload(id, environment.now);
+                }
             }
             (None, Some(upstream)) => {
                 job.has_used_origin |= upstream.is_origin && job.due_at.is_some()
@@ -492,10 +522,10 @@ impl Transfers {
                 .choose_upstream(&job, upstreams, environment)
                 .filter(|id| is_shared_refusal || !job.tried_upstreams.contains(id))
                 .filter(|id| {
-                    !(is_shed
-                        && upstreams
-                            .get(*id)
-                            .is_some_and(|target| environment.now < target.overloaded_until))
+                    let is_overloaded = environment.throttle.is_limited(*id)
+                        || (upstreams.get(*id))
+                            .is_some_and(|target| environment.now < target.overloaded_until);
+                    !(is_shed && is_overloaded)
                 });
             if error.is_some()
                 && job.priority != Priority::Live
@@ -537,9 +567,6 @@ impl Transfers {
                 .filter(|_| environment.policy.has_followers())
                 .map(|header| (key, header)),
         );
-        if let Some(header) = header.filter(|_| job.priority == Priority::Rewind) {
-            environment.throttle.record_completed_part(header.length);
-        }
         self.finished_keys.push((key, job.priority, is_complete));
     }
 

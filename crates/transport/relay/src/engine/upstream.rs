@@ -7,7 +7,9 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
+use livetier_timeline::PartKey;
 use livetier_wire::ProbeError;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     LIVE_CONNECTION_COUNT, MAX_CONFIRMATION_AGE, UpstreamSpec,
@@ -182,6 +184,13 @@ impl Upstream {
             .mean()
             .unwrap_or_default()
             .saturating_sub(self.get_link_round_trip())
+    }
+
+    /// For rendezvous hashing. The later parts of a segment join the request for its first, so only
+    /// that one's hash counts.
+    pub(super) fn hash_part(&self, key: PartKey) -> u64 {
+        let seed = key.index ^ u64::from(key.track.0) << 56;
+        xxh3_64_with_seed(self.spec.name.as_bytes(), seed)
     }
 
     pub(super) fn count_rewinds(&self) -> usize {

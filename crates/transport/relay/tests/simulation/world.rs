@@ -10,7 +10,7 @@ use livetier_relay::{
     testing::{ScriptedUpstream, build_definition},
 };
 use livetier_timeline::Checksum;
-use livetier_wire::{Cursor, FeedMessage, Source};
+use livetier_wire::Source;
 use rand::prelude::*;
 
 use crate::{
@@ -312,18 +312,8 @@ impl Environment {
         }
         self.publish_channel_parts();
         let sequence = self.checker.records.len() as u64;
-        let message = self.origin.read_timeline(|cluster, timeline| {
-            self.origin.backlog().get_feed_message(
-                cluster,
-                timeline,
-                &mut Some(Cursor { cluster, sequence }),
-            )
-        });
-        if let Some(FeedMessage::Records { records, .. }) = message.flatten() {
-            self.checker
-                .records
-                .extend(records.into_iter().map(|record| (now_ms, record)));
-        }
+        let records = self.origin.backlog().read_records(sequence).unwrap();
+        (self.checker.records).extend(records.into_iter().map(|record| (now_ms, record)));
         self.index_part_sequences(sequence as usize);
     }
 }

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use livetier_wire::Priority;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Policy, REWIND_BATCH_SIZE, choose_candidate};
 use crate::engine::{
@@ -22,32 +21,24 @@ pub(super) struct EdgePolicy;
 /// Divides a burst of rewinds among the region's shields by rendezvous hashing. All edges then ask the
 /// same shield for a segment, so a region fetches it from the origins or reads it from disk only once.
 struct RewindBurst {
-    /// Whether a shield sheds load: see [`is_rewind_in_overload`].
-    is_overload: bool,
     /// A shield with more open rewinds is slower than the others, and passes its share on.
     max_rewind_count: usize,
 }
 
 impl RewindBurst {
-    fn detect(job: &Job, upstreams: &Upstreams, is_overload: bool) -> Option<Self> {
-        let counts = || {
-            let shields = upstreams.iter_ranked().map(|(_, upstream)| upstream);
-            shields
-                .filter(|upstream| is_usable(upstream, is_overload))
-                .map(Upstream::count_rewinds)
-        };
-        let is_burst = job.priority == Priority::Rewind
-            && (is_overload || counts().sum::<usize>() >= REWIND_BATCH_SIZE);
-        let min_count = is_burst.then(|| counts().min())??;
-        let margin = if is_overload { 0 } else { REWIND_BATCH_SIZE };
+    fn detect(job: &Job, upstreams: &Upstreams) -> Option<Self> {
+        let shields = upstreams.iter_ranked().map(|(_, upstream)| upstream);
+        let counts = (shields.filter(|upstream| is_usable(upstream))).map(Upstream::count_rewinds);
+        let is_burst =
+            job.priority == Priority::Rewind && counts.clone().sum::<usize>() >= REWIND_BATCH_SIZE;
+        let min_count = is_burst.then(|| counts.min())??;
         Some(Self {
-            is_overload,
-            max_rewind_count: 2 * min_count + margin,
+            max_rewind_count: 2 * min_count + REWIND_BATCH_SIZE,
         })
     }
 
     fn is_excluded(&self, upstream: &Upstream) -> bool {
-        !is_usable(upstream, self.is_overload) || upstream.count_rewinds() > self.max_rewind_count
+        !is_usable(upstream) || upstream.count_rewinds() > self.max_rewind_count
     }
 }
 
@@ -78,7 +69,15 @@ impl Policy for EdgePolicy {
         upstreams: &Upstreams,
         environment: &Environment,
     ) -> Option<UpstreamId> {
-        let now = environment.now;
+        let (now, key) = (environment.now, job.fill.key());
+        let length = job.header.map(|header| header.length);
+        if job.priority == Priority::Rewind
+            && job.attempts.is_empty()
+            && job.tried_upstreams.is_empty()
+            && let Some(id) = (environment.throttle).select_shield(key, length, upstreams, now)
+        {
+            return Some(id);
+        }
         // A region's overload must not spread to the others. Without one, a shield that refuses may
         // have no origin, and its peers fetch a part a second time only for an edge.
         let is_spread = is_rewind_in_overload(job, upstreams, now);
@@ -88,7 +87,7 @@ impl Policy for EdgePolicy {
             || upstreams.iter_ranked().all(|(id, upstream)| {
                 upstream.spec.is_remote || upstream.is_impaired() || has_refused(id)
             });
-        let burst = RewindBurst::detect(job, upstreams, is_spread);
+        let burst = RewindBurst::detect(job, upstreams);
         choose_candidate(
             job,
             upstreams,
@@ -96,9 +95,10 @@ impl Policy for EdgePolicy {
             |upstream| {
                 let is_excluded = (burst.as_ref()).is_none_or(|burst| burst.is_excluded(upstream));
                 (
+                    is_spread && now < upstream.overloaded_until,
                     is_excluded,
                     (job.priority != Priority::Live).then(|| upstream.refuses_until.max(now)),
-                    (!is_excluded).then(|| hash_part(job, upstream)),
+                    (!is_excluded).then(|| upstream.hash_part(key)),
                 )
             },
         )
@@ -205,23 +205,10 @@ impl Policy for EdgePolicy {
     }
 }
 
-fn is_usable(upstream: &Upstream, is_overload: bool) -> bool {
-    !upstream.spec.is_remote
-        && match is_overload {
-            true => upstream.health < Health::Failing,
-            false => upstream.health == Health::Healthy && !upstream.is_slow,
-        }
+fn is_usable(upstream: &Upstream) -> bool {
+    !upstream.spec.is_remote && upstream.health == Health::Healthy && !upstream.is_slow
 }
 
-/// The later parts of a segment join the request for its first, so only that one's hash counts.
-fn hash_part(job: &Job, upstream: &Upstream) -> u64 {
-    let key = job.fill.key();
-    let seed = key.index ^ u64::from(key.track.0) << 56;
-    xxh3_64_with_seed(upstream.spec.name.as_bytes(), seed)
-}
-
-/// While a shield sheds load, rewinds are spread over the region's shields, also over those whose
-/// live parts are slow.
 fn is_rewind_in_overload(job: &Job, upstreams: &Upstreams, now: Instant) -> bool {
     job.priority == Priority::Rewind
         && (upstreams.iter_ranked()).any(|(_, upstream)| now < upstream.overloaded_until)

@@ -14,7 +14,7 @@ use super::{
 
 /// This many open rewinds are a burst, which several upstreams share. The TCP window of one carries
 /// only about 200 Mbit/s over a round trip of 160 ms.
-const REWIND_BATCH_SIZE: usize = 32;
+pub(super) const REWIND_BATCH_SIZE: usize = 32;
 
 pub(super) trait Policy: Sync {
     /// Whether other relays follow this one. It then keeps a backlog of records for them, prefetches
