@@ -91,7 +91,7 @@ Half of the CPU at 80% hardly improved: with 20% of noise, 22 of the oldest 400 
 | `internet`: twice the viewers | Met, at over 3.6 times, and 1.8 times from the roofline | |
 | Bursts: no more stalls, and retransmissions within 1 point | Met | |
 | `match`: 20% less CPU time, and no more than e4783e0 | Missed. The profiles show about 4%, and e4783e0 takes about 10% less. | The kernel and the cipher take [71 of 100 µs](request-path.md). The totals of one build vary by 20% on these hosts. |
-| `match`: 1.3 times the capacity | Missed, at 1.08 | It needs 2,380 viewers at 120 µs, which is 86% of a core on a host whose speed varies by more than the other 14%. The roofline of `steady` alone takes 103 µs. |
+| `match`: 1.3 times the capacity | Missed. The first series gave 1.08, but it ran three at a time on a noisy host. Alone on a quiet one, both builds passed two of three runs at 2,100 viewers, so no gain is shown. | It needs 2,380 viewers at 120 µs, which is 86% of a core on a host whose speed varies by more than the other 14%. The roofline of `steady` alone takes 103 µs. |
 | Lag and join at p99 | Met | |
 | Half of the acknowledgement's time | Missed, at 17 to 40% less | [Three round trips and three fsyncs](acknowledgement-latency.md) take half of the old time. |
 
