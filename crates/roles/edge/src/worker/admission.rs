@@ -47,9 +47,10 @@ impl Worker {
             // These are always served, because they send the viewer to an edge that has room.
             Resource::Document(DocumentKind::Steering) => return Ok(false),
             Resource::Document(_) if is_steered(request.query) => {
+                // The viewer's next request looks like that of one who resumes, and would use up their margin.
                 let has_no_room = !is_dash_reload(request)
-                    && connection.exceeds_session_limit(responder)
-                    && !self.environment.has_spare_edge;
+                    && !self.environment.has_spare_edge
+                    && responder.get_load().is_full;
                 return if has_no_room {
                     Err(Refusal::Overloaded)
                 } else {

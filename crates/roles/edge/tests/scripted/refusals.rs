@@ -44,7 +44,7 @@ async fn full_edge_refuses_playlists_and_hints_but_no_published_media() {
         ("/manifest.mpd", 503),
         ("p119.m4s", 200),
         ("s19.m4s", 200),
-        ("/master.m3u8?steering=true", 200),
+        ("/master.m3u8?steering=true", 503),
         ("/steering.json", 200),
     ] {
         let response = playback.fetch_file(200, file).await;
@@ -102,11 +102,8 @@ async fn full_edge_limits_the_dash_players_that_start_on_an_admitted_connection(
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_edge_limits_the_steered_players_that_it_cannot_send_elsewhere() {
-    assert_eq!(
-        count_started_players("/master.m3u8?steering=true").await,
-        16
-    );
+async fn full_edge_refuses_the_steered_players_that_it_cannot_send_elsewhere() {
+    assert_eq!(count_started_players("/master.m3u8?steering=true").await, 0);
 }
 
 /// An open bug: nothing in this request differs from a present viewer's reload.

@@ -31,6 +31,8 @@ const MAX_WAITING_SHARE: f64 = 0.05;
 const RETURNING_CLIENT_SURPLUS: f64 = 0.02;
 /// A crowd that resumes has started, and has been measured in a large round, after this time.
 const CROWD_DURATION: Duration = Duration::from_secs(4);
+/// Such a crowd may delay the protected connections by this many intervals.
+const MAX_CROWD_DELAY_COUNT: f64 = 1.5;
 /// At most this share of the limit may be starting. Their first second then takes the whole thread.
 const MAX_STARTING_SHARE: f64 = 0.3;
 /// Clients that were refused need no handshake, so thousands could start at once, and be shed. They may
@@ -58,7 +60,7 @@ const SURGE_HOLD_TIME: Duration = Duration::from_secs(1);
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(6);
 /// A connection loses its seniority for the rest of this period once it has used [`MAX_USAGE_FACTOR`]
 /// times the mean of the last period, or [`MIN_USAGE_ALLOWANCE`] if that is more. So one senior client
-/// or proxy cannot starve the others.
+/// or proxy cannot starve the others. If its output still waits then, it loses the next period too.
 const USAGE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_USAGE_FACTOR: u64 = 16;
 const MIN_USAGE_ALLOWANCE: u64 = 8 << 20;
@@ -140,8 +142,12 @@ impl Admission {
 
     /// Whether `client` keeps its seniority at its usage of the current period.
     pub fn allows_usage(&self, client: &Client) -> bool {
+        !client.is_downloading && client.usage <= self.compute_allowance(client)
+    }
+
+    fn compute_allowance(&self, client: &Client) -> u64 {
         let shared_allowance = MAX_SHARED_USAGE_FACTOR * self.client_usage * client.weight as u64;
-        client.usage <= self.usage_allowance.max(shared_allowance)
+        self.usage_allowance.max(shared_allowance)
     }
 }
 
@@ -234,11 +240,12 @@ impl Scheduler {
                 Applicant::Sibling(seniority) => seniority,
             });
         let client = &mut self.clients[index];
+        client.has_other_server &= applicant == Applicant::Resuming;
         if let Some(seniority) = seniority {
             if !client.is_interrupted() {
                 client.first_load_end_time = match applicant {
                     Applicant::Resuming => now + STARTUP_DURATION,
-                    _ => (now + STARTUP_DURATION).max(seniority.0 + FIRST_LOAD_DURATION),
+                    _ => seniority.0 + FIRST_LOAD_DURATION,
                 };
             }
             let waiting_count = &mut self.admission.waiting_count;
@@ -305,6 +312,8 @@ impl Scheduler {
             if is_new_period {
                 let usage = std::mem::take(&mut client.usage);
                 total_usage += usage;
+                client.is_downloading = (client.class.is_some() || client.is_sending_bulk)
+                    && usage > self.admission.compute_allowance(client);
                 if client.is_admitted() {
                     client_usages.extend((usage > 0).then(|| usage / client.weight as u64));
                     client.weight = std::mem::replace(&mut client.period_weight, 1);
@@ -390,9 +399,10 @@ impl Scheduler {
 
     /// Tells the clients from `first_rank` on to move, before they have used their reserve.
     fn shed_junior_clients(&mut self, first_rank: Instant, now: Instant) {
+        let is_too_costly = self.protection.is_bound_by_requests();
         let juniors = self.clients.iter().filter(|(_, client)| {
             (client.to_member(now)).is_some_and(|member| member.rank >= first_rank)
-                && !client.has_stayed(now)
+                && (client.can_move(now) || (is_too_costly && !client.has_stayed(now)))
         });
         for index in Vec::from_iter(juniors.map(|(index, _)| index)) {
             self.shed_client(index, now);
@@ -436,7 +446,8 @@ impl Scheduler {
     }
 
     /// Leaves a crowd that resumes unprotected if it may not fit. Its startups and the backlog that it has caused
-    /// would otherwise make the established clients late in the next large round.
+    /// would otherwise make the established clients late in the next large round. Its size and the thread's
+    /// speed are known only after seconds, so their delay is reason enough.
     fn exclude_crowd(&mut self, now: Instant) {
         let is_arriving = self.meter.are_arrivals_resuming();
         let is_recent = |time: Instant| now < time + CROWD_DURATION;
@@ -444,7 +455,9 @@ impl Scheduler {
         *crowd_time = (crowd_time.filter(|&time| is_arriving || is_recent(time)))
             .or(is_arriving.then(|| now - SAMPLE_INTERVAL));
         if let Some(time) = crowd_time.filter(|&time| is_recent(time))
-            && (now < self.admission.strict_until || self.protection.has_shortage())
+            && (now < self.admission.strict_until
+                || self.protection.has_shortage()
+                || self.protection.has_exceeded_delay(MAX_CROWD_DELAY_COUNT))
         {
             self.protection.exclude_from(time - STARTUP_DURATION);
         }

@@ -31,7 +31,7 @@ pub const MIN_LIMIT: usize = 32;
 /// A smaller difference between the new and the resuming clients of a second is no crowd.
 const MIN_MAJORITY: isize = 32;
 /// Refusals lower the limit by at most this share of the thread, so that they cannot keep it closed.
-pub const MAX_REFUSAL_SHARE: f64 = 0.3;
+const MAX_REFUSAL_SHARE: f64 = 0.3;
 
 /// What a turn's time counts for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,7 @@ struct Sample {
 #[derive(Clone, Copy)]
 pub struct SampleTimes {
     pub elapsed_s: f64,
+    pub busy_s: f64,
     pub link_s_per_byte: f64,
     /// The factor that adds their part of the time outside any turn to the times of turns.
     pub turn_scale: f64,
@@ -247,6 +248,7 @@ impl Sample {
     fn get_times(&self) -> SampleTimes {
         SampleTimes {
             elapsed_s: self.get_elapsed_s(),
+            busy_s: self.get_busy_s(),
             link_s_per_byte: self.link_time.as_secs_f64() / self.sum_sent_bytes().max(1.0),
             turn_scale: 1.0 + self.loop_time.as_secs_f64() / self.get_turn_s().max(f64::EPSILON),
         }

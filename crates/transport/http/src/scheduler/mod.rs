@@ -152,6 +152,8 @@ struct Client {
     startup_end_time: Instant,
     /// It was admitted as [`crate::Applicant::New`].
     is_new: bool,
+    /// Its client's first request went to another server or named several, so a refusal can move it.
+    has_other_server: bool,
     /// When it was last told that it was shed.
     refusal_time: Option<Instant>,
     /// Its last turn was late.
@@ -183,6 +185,8 @@ struct Client {
     is_bulk_due: bool,
     /// What it has used in the current period: bytes, and [`turns::REQUEST_COST_BYTES`] for each request.
     usage: u64,
+    /// It exceeded its allowance in the last period, and still had output.
+    is_downloading: bool,
 }
 
 impl Scheduler {
@@ -234,6 +238,7 @@ impl Scheduler {
             first_load_end_time: now,
             startup_end_time: now,
             is_new: false,
+            has_other_server: true,
             refusal_time: None,
             was_late: false,
             response_deadline: now,
@@ -251,6 +256,7 @@ impl Scheduler {
             bulk_deadline: None,
             is_bulk_due: false,
             usage: 0,
+            is_downloading: false,
         });
         self.client_prefetcher = SlabPrefetcher::new(&self.clients, index);
         index
@@ -506,12 +512,17 @@ impl Client {
         self.weight > 1
     }
 
+    /// Whether a refusal would take its client to a spare server. A proxy can retry there.
+    fn can_move(&self, now: Instant) -> bool {
+        (self.has_other_server || self.is_shared()) && !self.has_stayed(now)
+    }
+
     fn is_interrupted(&self) -> bool {
         matches!(self.status, Status::Shed | Status::Interrupted)
     }
 
     fn is_established(&self, now: Instant) -> bool {
-        self.is_admitted() && now >= self.established_time
+        self.is_admitted() && now >= self.established_time && !self.is_downloading
     }
 
     fn get_lane(&self) -> Lane {

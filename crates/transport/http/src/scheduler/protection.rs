@@ -7,10 +7,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::TurnReport;
-use super::meter::{
-    LONG_SAMPLE_COUNT, MAX_REFUSAL_SHARE, MIN_UTILIZATION, SHORT_SAMPLE_COUNT, SampleTimes,
-};
-use super::turns::TURN_COST_BYTES;
+use super::meter::{LONG_SAMPLE_COUNT, MIN_UTILIZATION, SHORT_SAMPLE_COUNT, SampleTimes};
+use super::turns::{BEHIND_SERVED_SHARE, TURN_COST_BYTES};
 
 /// Protected connections and late turns may take this share of the thread.
 const PROTECTED_UTILIZATION: f64 = 0.98;
@@ -31,14 +29,20 @@ const MAX_OVERLOAD_BACKLOG_S: f64 = 0.015;
 /// sample in which one was served this many intervals after its key, without and with an overload.
 const CORRECTION_STEP: f64 = 0.02;
 const MAX_DELAY_COUNTS: [f64; 2] = [1.7, 1.1];
-const MAX_CORRECTION: f64 = 0.15;
-/// The correction falls by this much at any other sample.
+/// The limits of that share. Every large round exceeds the second delay, so it alone says little.
+const MAX_CORRECTIONS: [f64; 2] = [0.5, 0.15];
+/// At any other sample the correction falls by this much, and by the second share of what exceeds the lower limit.
 const CORRECTION_DECAY: f64 = 0.001;
+const EXCESS_CORRECTION_DECAY: f64 = 0.03;
 /// The connections that are not protected lose any further backlog, so it does not prolong the shortage.
 const MAX_BACKLOG_S: f64 = 0.4;
 /// The late turns of a connection cost this share of serving it. They start only after its deadline, so
 /// they have to be predicted.
 const LATE_COST_SHARE: f64 = 0.1;
+/// Each late connection has about one turn in this many samples.
+const LATE_SAMPLE_COUNT: usize = 7;
+/// The backlog of a long delay lasts for about this many samples.
+const DELAY_SAMPLE_COUNT: usize = 10;
 /// A shortage is lasting once the shortest window has shown it this many times in a row. A window of one more
 /// sample then measures it.
 const LASTING_SAMPLE_COUNT: usize = 4;
@@ -56,6 +60,8 @@ pub struct Protection {
     speeds: VecDeque<f64>,
     /// The lowest of `speeds`, as a share of the present speed.
     pub slowest_share: Option<f64>,
+    /// The work per second that each protected connection needs.
+    demand: f64,
     /// The number of connections that can be protected. It is unknown until some are established.
     pub limit: Option<f64>,
     first_unprotected_rank: Option<Instant>,
@@ -90,6 +96,7 @@ struct Sample {
     /// The longest delay of a protected connection, in intervals.
     max_delay_count: f64,
     elapsed_s: f64,
+    busy_s: f64,
 }
 
 impl Sample {
@@ -113,6 +120,12 @@ impl Protection {
     /// Whether some admitted connections are not protected.
     pub fn has_shortage(&self) -> bool {
         self.first_unprotected_rank.is_some()
+    }
+
+    /// Whether a protected connection has recently been served over `interval_count` intervals after its key.
+    pub fn has_exceeded_delay(&self, interval_count: f64) -> bool {
+        let mut samples = self.samples.iter().take(DELAY_SAMPLE_COUNT);
+        samples.any(|sample| sample.max_delay_count > interval_count)
     }
 
     /// Whether requests cause more of the protected connections' work than bytes do. A minimal turn then
@@ -173,11 +186,13 @@ impl Protection {
             work_s: times.turn_scale * sample.work_s + times.link_s_per_byte * sample.sent_bytes,
             late_s: times.turn_scale * sample.late_s,
             elapsed_s: times.elapsed_s,
+            busy_s: times.busy_s,
             protected_seconds: measured_count as f64 * times.elapsed_s,
             ..sample
         });
 
         self.update_speeds();
+        self.update_demand();
         self.is_bound_by_requests = self.sum_samples(LONG_SAMPLE_COUNT, |sample| {
             sample.compute_total_work() - 4.0 * sample.sent_bytes
         }) > 0.0;
@@ -188,19 +203,15 @@ impl Protection {
         let capacity = (MIN_SAMPLE_COUNT..=SHORT_SAMPLE_COUNT)
             .filter_map(|sample_count| self.compute_capacity(sample_count))
             .min_by(f64::total_cmp);
-        let measured_share = self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.late_s)
-            / self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.elapsed_s);
+        let measured_share = (self.compute_late_share(LATE_SAMPLE_COUNT))
+            .max(self.compute_late_share(SHORT_SAMPLE_COUNT));
         let is_absorbed = self.update_backlog(member_count, is_overloaded);
         let utilization = PROTECTED_UTILIZATION - self.backlog_s / BACKLOG_CLEARING_S;
         self.limit = capacity.map(|capacity| {
             let late_share = measured_share.max(LATE_COST_SHARE * (member_count / capacity - 1.0));
-            capacity * (utilization - late_share.min(MAX_REFUSAL_SHARE))
+            capacity * (utilization - late_share.min(BEHIND_SERVED_SHARE))
         });
-        let change = match sample.max_delay_count > MAX_DELAY_COUNTS[usize::from(is_overloaded)] {
-            true => CORRECTION_STEP,
-            false => -CORRECTION_DECAY,
-        };
-        self.correction = (self.correction + change).clamp(0.0, MAX_CORRECTION);
+        self.update_correction(sample.max_delay_count, is_overloaded);
         let count = (self.limit.filter(|_| !is_absorbed))
             .map_or(member_count, |limit| limit.min(member_count));
         self.first_unprotected_rank =
@@ -224,6 +235,20 @@ impl Protection {
         }
     }
 
+    fn update_correction(&mut self, delay_count: f64, is_overloaded: bool) {
+        let level =
+            (0..=usize::from(is_overloaded)).find(|&level| delay_count > MAX_DELAY_COUNTS[level]);
+        let excess = (self.correction - MAX_CORRECTIONS[1]).max(0.0);
+        self.correction = match level {
+            Some(level) => {
+                (self.correction + CORRECTION_STEP).min(MAX_CORRECTIONS[level].max(self.correction))
+            }
+            None => {
+                (self.correction - CORRECTION_DECAY - EXCESS_CORRECTION_DECAY * excess).max(0.0)
+            }
+        };
+    }
+
     fn is_measured(&self, member: Member) -> bool {
         member.is_established && self.is_protected(member.rank)
     }
@@ -236,13 +261,28 @@ impl Protection {
         self.compute_tolerant_capacity(sample_count, tolerance_s)
     }
 
-    /// The same, without `tolerance_s` of the time that the work took.
+    /// The same, without `tolerance_s` of the busy time, which all turns share.
     fn compute_tolerant_capacity(&self, sample_count: usize, tolerance_s: f64) -> Option<f64> {
+        let time_share = 1.0 - tolerance_s / self.sum_samples(sample_count, |sample| sample.busy_s);
+        let speed = self.sum_samples(sample_count, |sample| sample.work)
+            / (time_share * self.sum_samples(sample_count, |sample| sample.work_s));
+        Some(speed / self.demand).filter(|capacity| capacity.is_finite() && *capacity > 0.0)
+    }
+
+    fn compute_late_share(&self, sample_count: usize) -> f64 {
+        self.sum_samples(sample_count, |sample| sample.late_s)
+            / self.sum_samples(sample_count, |sample| sample.elapsed_s)
+    }
+
+    /// Connections that are served late do less work than they need. That must not protect even more of them.
+    fn update_demand(&mut self) {
         let demand = self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.work)
             / self.sum_samples(LONG_SAMPLE_COUNT, |sample| sample.protected_seconds);
-        let speed = self.sum_samples(sample_count, |sample| sample.work)
-            / (self.sum_samples(sample_count, |sample| sample.work_s) - tolerance_s);
-        Some(speed / demand).filter(|capacity| capacity.is_finite() && *capacity > 0.0)
+        let is_delayed = |sample: &Sample| sample.max_delay_count > MAX_DELAY_COUNTS[0];
+        self.demand = match self.samples.iter().any(is_delayed) {
+            true => demand.max(self.demand),
+            false => demand,
+        };
     }
 
     /// Adds the speed of the short window to `speeds`, and updates `slowest_share`.

@@ -1,3 +1,4 @@
+mod downloads;
 mod proxies;
 
 use super::*;
@@ -24,14 +25,16 @@ struct Thread {
 impl Thread {
     /// The clients have finished joining, and the last one is the most senior.
     fn with_clients(count: usize) -> Self {
+        Self::with_applicants(count, Applicant::New)
+    }
+
+    fn with_applicants(count: usize, applicant: Applicant) -> Self {
         let now = Instant::now();
         let scheduler = Scheduler::new(LinkClock::new(now), now);
         let mut thread = Self { scheduler, now };
         let indexes = Vec::from_iter((0..count).map(|_| thread.scheduler.add_client(false, now)));
         for &index in indexes.iter().rev() {
-            thread
-                .scheduler
-                .admit_client(index, Applicant::New, thread.now);
+            thread.scheduler.admit_client(index, applicant, thread.now);
             thread.sleep_for(1);
         }
         thread.sleep_for(2000);
@@ -249,9 +252,13 @@ fn few_costly_connections_leave_room_unless_they_fill_the_thread() {
 }
 
 #[test]
-fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() {
-    for (has_spare_server, waits_ms) in [(false, &[666, 666][..]), (true, &[666])] {
-        let mut thread = Thread::with_clients(1);
+fn late_client_is_shed_at_its_second_late_turn_or_at_once_if_it_can_move() {
+    for (has_spare_server, applicant, waits_ms) in [
+        (false, Applicant::Resuming, &[666, 666][..]),
+        (true, Applicant::New, &[666, 666]),
+        (true, Applicant::Resuming, &[666]),
+    ] {
+        let mut thread = Thread::with_applicants(1, applicant);
         thread.scheduler.has_spare_server = has_spare_server;
         thread.start_round(333, &[0]);
         for &wait_ms in waits_ms {
@@ -275,7 +282,7 @@ fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() 
 
 #[test]
 fn client_that_stays_is_not_told_of_its_next_shedding() {
-    let mut thread = Thread::with_clients(1);
+    let mut thread = Thread::with_applicants(1, Applicant::Resuming);
     thread.scheduler.has_spare_server = true;
     for has_refused in [true, false] {
         thread.start_round(333, &[0]);
@@ -448,4 +455,25 @@ fn full_socket_does_not_postpone_the_timeout_of_bulk_output() {
     thread.scheduler.schedule_input(0, thread.now);
     let turn = thread.serve_turn(LARGE_BODY).unwrap();
     assert_eq!((turn.index, turn.kind), (1, TurnKind::DueBulk));
+}
+
+#[test]
+fn shed_client_of_small_bodies_is_established_once_it_has_caught_up() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.shed_client(0, thread.now);
+    thread.sleep_for(2000);
+    (thread.scheduler)
+        .admit_client(0, Applicant::Resuming, thread.now)
+        .unwrap();
+    thread.scheduler.expect_input(0);
+    for _ in 0..6 {
+        thread.scheduler.schedule_input(0, thread.now);
+        thread.serve_turn(TurnReport {
+            sent_bytes: 5000,
+            request_count: 2,
+            ..TurnReport::default()
+        });
+        thread.sleep_for(333);
+    }
+    assert!(thread.scheduler.clients[0].is_established(thread.now));
 }

@@ -34,7 +34,7 @@ const LATE_SHARES: [(Lane, [f64; 2]); 3] = [
 const SHORTAGE_SHARE: f64 = 0.003;
 /// Beyond this delay of its late turns, [`Lane::Served`] would soon break a time limit, and takes a larger share.
 const MAX_LANE_DELAY: Duration = Duration::from_millis(60);
-const BEHIND_SERVED_SHARE: f64 = 0.85;
+pub const BEHIND_SERVED_SHARE: f64 = 0.85;
 /// A lane may be this far ahead of its share, or behind it.
 const MAX_LATE_EXCESS_S: f64 = 0.001;
 /// The thread was stopped for the rest of a longer turn, as by a CPU quota. All turns share that time.
@@ -124,7 +124,7 @@ impl Scheduler {
         if client.is_admitted() && (is_too_costly || now >= client.get_late_time()) {
             let was_late = std::mem::replace(&mut client.was_late, true);
             client.has_been_late |= !self.protection.is_protected(rank);
-            let can_move = can_clients_move && !client.has_stayed(now);
+            let can_move = can_clients_move && client.can_move(now);
             if client.is_established(now) {
                 self.record_late_turn(now);
             }
@@ -163,7 +163,9 @@ impl Scheduler {
         self.update_client(turn, report, now);
 
         let client = &self.clients[index];
-        let member = client.to_member(now);
+        // Work beyond the allowance takes whatever time is left, which says nothing about the capacity.
+        let is_excess = !self.admission.allows_usage(client);
+        let member = client.to_member(now).filter(|_| !is_excess);
         let has_backlog = self.peek_next_index().is_some();
         if !has_backlog && self.peek_priority_bulk(now).is_none() {
             self.protection.clear_backlog();
@@ -263,9 +265,10 @@ impl Scheduler {
         client.turn_time = now;
         client.was_late &= turn.lane.is_some();
         client.usage += report.compute_work();
-        let had_unsent_head =
-            std::mem::replace(&mut client.has_unsent_head, report.has_unsent_head);
-        if report.request_count > 0 && !(had_unsent_head && report.has_unsent_head) {
+        // A late turn leaves a head unsent only if the client's socket is full. Further ones would not help.
+        let has_unsent_head = report.has_unsent_head && turn.lane.is_none();
+        let had_unsent_head = std::mem::replace(&mut client.has_unsent_head, has_unsent_head);
+        if report.request_count > 0 && !(had_unsent_head && has_unsent_head) {
             client.response_deadline = turn.input_deadline.unwrap_or(now + MAX_POLL_WAIT);
         }
         if !client.is_admitted() {
@@ -283,6 +286,8 @@ impl Scheduler {
             // It takes whatever time is idle, which says nothing about the capacity.
             client.established_time = now + STARTUP_DURATION;
         }
+        // Only input that follows a large body would clear it otherwise.
+        client.is_behind &= !client.was_shed || is_large || report.has_unsent_body;
         let has_ended_body = is_large && !report.has_unsent_body;
         client.defers_input = has_ended_body && !client.is_sending_bulk;
         client.is_sending_bulk &= report.has_unsent_body;

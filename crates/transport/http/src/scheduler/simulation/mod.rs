@@ -1,7 +1,7 @@
 //! Runs the scheduler against seeded audiences in virtual time.
 
 mod client;
-mod world;
+mod sweep;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,6 +23,7 @@ fn create_group(capacity_share: f64, arrival_s: Range<f64>) -> Group {
         is_moved: false,
         jitter_share: 0.0,
         slow_link_share: 0.0,
+        is_steered: false,
         is_sibling: false,
     }
 }
@@ -40,6 +41,14 @@ fn create_setup(capacity_share: f64, later_groups: &[Group]) -> Setup {
 fn use_whole_segments(mut setup: Setup) -> Setup {
     (setup.groups.iter_mut()).for_each(|group| group.profiles = &[Profile::WholeSegments]);
     setup
+}
+
+fn steer_to_spare_server(mut setup: Setup) -> Setup {
+    (setup.groups.iter_mut()).for_each(|group| group.is_steered = true);
+    Setup {
+        has_spare_server: true,
+        ..setup
+    }
 }
 
 /// Simulates `setup` with every seed and each kind of slowdown, and checks the promises and then
@@ -99,11 +108,10 @@ fn assert_admitted_share(outcome: &Outcome, seconds: Range<usize>, min_capacity_
 
 #[test]
 fn load_that_just_fits_disturbs_nobody() {
-    for has_spare_server in [false, true] {
-        let setup = Setup {
-            has_spare_server,
-            ..create_setup(0.9, &[])
-        };
+    for setup in [
+        create_setup(0.9, &[]),
+        steer_to_spare_server(create_setup(0.9, &[])),
+    ] {
         check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
     }
 }
@@ -136,6 +144,18 @@ fn loss_of_half_the_processor_sheds_only_the_newest_until_it_returns() {
             assert_admitted_share(outcome, 35..36, 0.8);
         });
     }
+}
+
+#[test]
+fn steered_clients_that_do_not_fit_are_shed_before_they_are_late() {
+    let setup = Setup {
+        speeds: vec![(16.0..30.0, 0.5)],
+        ..create_setup(0.8, &[])
+    };
+    check_setup(&steer_to_spare_server(setup), |outcome| {
+        assert_undisturbed(&outcome.groups[..1]);
+        assert!(outcome.admitted_counts[17] < 600);
+    });
 }
 
 #[test]
@@ -183,17 +203,22 @@ fn surge_ends_in_a_steady_audience() {
 /// A slowdown without a precedent can still stall the newest clients, so the test judges the mean of its seeds.
 #[test]
 fn audience_beyond_a_varying_capacity_is_refused_before_it_stalls() {
-    let setup = Setup {
-        groups: vec![create_group(1.25, 0.0..20.0)],
-        duration_s: 40.0,
-        speed_noise: 0.15,
-        ..Setup::default()
-    };
-    let outcomes = Vec::from_iter((0..8).map(|seed| simulate(&setup, seed)));
-    (outcomes.iter()).for_each(|outcome| assert_admitted_share(outcome, 20..40, 0.75));
-    let players = outcomes.iter().flat_map(|outcome| &outcome.groups[0]);
-    let admitted = Vec::from_iter(players.filter(|player| player.has_joined()).cloned());
-    assert!(compute_percent(&admitted, |player| !player.has_stalled) >= 99);
+    for is_steered in [false, true] {
+        let setup = Setup {
+            groups: vec![Group {
+                is_steered,
+                ..create_group(1.25, 0.0..20.0)
+            }],
+            duration_s: 40.0,
+            speed_noise: 0.15,
+            ..Setup::default()
+        };
+        let outcomes = Vec::from_iter((0..8).map(|seed| simulate(&setup, seed)));
+        (outcomes.iter()).for_each(|outcome| assert_admitted_share(outcome, 20..40, 0.75));
+        let players = outcomes.iter().flat_map(|outcome| &outcome.groups[0]);
+        let admitted = Vec::from_iter(players.filter(|player| player.has_joined()).cloned());
+        assert!(compute_percent(&admitted, |player| !player.has_stalled) >= 99);
+    }
 }
 
 #[test]
@@ -283,11 +308,65 @@ fn slowdown_that_the_reserves_can_absorb_sends_nobody_to_a_spare_server() {
         let setup = Setup {
             speeds: vec![speeds],
             duration_s: 24.0,
-            has_spare_server: true,
             ..create_setup(capacity_share, &[])
         };
-        check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+        check_setup(&steer_to_spare_server(setup), |outcome| {
+            assert_undisturbed(&outcome.groups)
+        });
     }
+}
+
+#[test]
+fn spare_server_stalls_no_further_client_that_cannot_move() {
+    let setup = Setup {
+        speeds: vec![(16.0..17.5, 0.66)],
+        duration_s: 22.0,
+        ..create_setup(0.85, &[])
+    };
+    let [alone_count, spare_count] = [false, true].map(|has_spare_server| {
+        let outcomes = SEEDS.map(|seed| {
+            simulate(
+                &Setup {
+                    has_spare_server,
+                    ..setup.clone()
+                },
+                seed,
+            )
+        });
+        let players = outcomes.flat_map(|outcome| outcome.groups).flatten();
+        players.filter(|player| player.has_stalled).count()
+    });
+    assert_eq!(spare_count, alone_count);
+}
+
+#[test]
+fn oldest_clients_keep_playing_when_late_turns_take_most_of_the_thread() {
+    let setup = Setup {
+        groups: vec![create_group(0.04, 0.0..2.0), create_group(0.76, 2.0..12.0)],
+        speeds: vec![(16.0..26.0, 0.2)],
+        duration_s: 26.0,
+        has_quota: true,
+        ..Setup::default()
+    };
+    for setup in [setup.clone(), use_whole_segments(setup)] {
+        SEEDS.for_each(|seed| assert_undisturbed(&simulate(&setup, seed).groups[..1]));
+    }
+}
+
+#[test]
+fn failover_to_a_slower_processor_stalls_no_old_client() {
+    let moved = Group {
+        is_moved: true,
+        ..create_group(0.41, 16.0..16.01)
+    };
+    let mut setup = Setup {
+        speeds: vec![(16.0..24.0, 0.5)],
+        duration_s: 24.0,
+        has_quota: true,
+        ..create_setup(0.41, &[moved])
+    };
+    (setup.groups.iter_mut()).for_each(|group| group.slow_link_share = 0.1);
+    (0..12).for_each(|seed| assert_undisturbed(&simulate(&setup, seed).groups[..1]));
 }
 
 #[test]

@@ -54,6 +54,8 @@ pub struct Group {
     pub jitter_share: f64,
     /// The share of them whose own link carries only twice their bitrate.
     pub slow_link_share: f64,
+    /// Their first document names further servers, and admits nobody.
+    pub is_steered: bool,
     /// They are moved, and also admitted on another connection.
     pub is_sibling: bool,
 }
@@ -389,6 +391,7 @@ impl World<'_> {
         let client = &self.clients[self.connections[&index].client];
         let applicant = match request {
             Request::Hello => None,
+            Request::Entry if self.setup.groups[client.group].is_steered => None,
             Request::Entry => Some(Applicant::New),
             _ if self.setup.groups[client.group].is_sibling => {
                 Some(Applicant::Sibling(Seniority(self.origin)))
@@ -401,6 +404,10 @@ impl World<'_> {
         let is_served = seniority.is_some() || self.scheduler.was_shed(index);
         let response = match request {
             Request::Hello => Response::Hello,
+            Request::Entry if applicant.is_none() => {
+                let has_room = self.setup.has_spare_server || !self.scheduler.get_load(now).is_full;
+                Response::Entry(has_room.then_some(()).ok_or(Refused))
+            }
             Request::Entry => Response::Entry(seniority.map(drop).ok_or(Refused)),
             Request::Playlist(_) if !is_served => Response::Playlist(Err(Refused)),
             Request::Media(part) if !is_served && part >= self.published_count => {
