@@ -92,19 +92,23 @@ impl StreamListing {
         let boundaries = self.get_boundaries(track);
         let has_ended = self.has_playlist_ended(track, request.span);
         let start_msn = request.span.get_start_msn();
-        let needed_msn = start_msn.saturating_sub(matches!(request.span, Span::Clip(_)).into());
-        let is_loading = listing.is_missing_history && needed_msn < boundaries.window.start;
-        if is_loading || !(listing.has_begun() || has_ended) {
+        let needed_msn = match request.span {
+            Span::Clip(clip) => clip.get_earliest_msn(),
+            _ => start_msn,
+        };
+        if self.is_segment_loading(track, needed_msn) || !(listing.has_begun() || has_ended) {
             return None;
         }
         let mut first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
         let mut end_msn = boundaries.window.end;
         if let Span::Clip(clip) = request.span {
-            let msns = self.find_clip_msns(track, clip);
-            (first_msn, end_msn) = (msns.start, msns.end);
+            first_msn = self.find_clip_msns(track, clip).start;
+            end_msn = self.find_clip_end_msn(track, clip);
             // The requested part is listed, but another track decides whether the clip has it.
             let is_undecided = end_msn < boundaries.window.end
-                && (request.next_position).is_some_and(|next| !listing.lists_part(next, end_msn));
+                && (end_msn <= first_msn
+                    || (request.next_position)
+                        .is_some_and(|next| !listing.lists_part(next, end_msn)));
             if !has_ended && (is_undecided || listing.next_position()?.msn <= clip.first_msn) {
                 return None;
             }
@@ -116,9 +120,9 @@ impl StreamListing {
             });
         if let Span::Clip(clip) = request.span
             && !has_end_tag
-            && self.lists_previous_segment(clip)
         {
-            first_msn = (clip.first_msn - 1).clamp(boundaries.window.start, first_msn);
+            first_msn =
+                (self.find_lead_in_msn(track, clip)).clamp(boundaries.window.start, first_msn);
         }
         let mut first_msn_with_parts = boundaries.first_msn_with_parts;
         let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
@@ -139,17 +143,28 @@ impl StreamListing {
             track,
             span: request.span,
             first_msn,
-            first_written_msn: skip_end_msn.min(boundaries.unskippable_msn).max(first_msn),
+            first_written_msn: skip_end_msn
+                .min(boundaries.unskippable_msn.min(end_msn))
+                .max(first_msn),
             first_msn_with_parts,
             has_end_tag,
         })
+    }
+
+    #[inline]
+    pub(crate) fn is_segment_loading(&self, track: TrackId, msn: u64) -> bool {
+        self.tracks[usize::from(track)].is_missing_history
+            && msn < self.get_boundaries(track).window.start
     }
 
     /// Whether the playlist of `track` with `span` gets no further part.
     #[inline]
     pub fn has_playlist_ended(&self, track: TrackId, span: Span) -> bool {
         match span {
-            Span::Clip(clip) => self.find_clip_end(track, clip).is_some(),
+            Span::Clip(clip) => (self.find_clip_end(track, clip)).is_some_and(|end_msn| {
+                self.find_undecided_msn(track, span)
+                    .is_none_or(|msn| end_msn <= msn)
+            }),
             _ => self.has_track_ended(track),
         }
     }
@@ -158,9 +173,15 @@ impl StreamListing {
     #[inline]
     pub(crate) fn find_end_msn(&self, extent: Extent) -> u64 {
         match extent.span {
-            Span::Clip(clip) => self.find_clip_msns(extent.track, clip).end,
+            Span::Clip(clip) => self.find_clip_end_msn(extent.track, clip),
             _ => self.get_boundaries(extent.track).window.end,
         }
+    }
+
+    fn find_clip_end_msn(&self, track: TrackId, clip: Clip) -> u64 {
+        let msns = self.find_clip_msns(track, clip);
+        (self.find_undecided_msn(track, Span::Clip(clip)))
+            .map_or(msns.end, |msn| msn.clamp(msns.start, msns.end))
     }
 
     /// Whether most of the playlist is text that is compressed only once.

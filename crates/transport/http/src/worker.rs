@@ -1,5 +1,7 @@
 //! The event loop of one worker thread.
 
+mod memory;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering;
@@ -11,7 +13,6 @@ use mio::{Events, Interest, Poll, Token};
 
 use crate::connection::{Buffers, CloseReason, Connection};
 use crate::prefetch::prefetch_value;
-use crate::response::NEW_DOCUMENT_BYTES;
 use crate::scheduler::{LARGE_WRITE_BYTES, LinkClock, SAMPLE_INTERVAL, Turn, TurnKind, TurnReport};
 use crate::server::WorkerStatus;
 use crate::session::Session;
@@ -201,6 +202,7 @@ impl<H: Handler> Worker<H> {
             .is_some()
         {
             self.handler.handle_timer(&mut self.table);
+            self.release_revoked_chunks();
         }
         if now - self.sample_time >= SAMPLE_INTERVAL {
             self.publish_statistics(now);
@@ -307,27 +309,6 @@ impl<H: Handler> Worker<H> {
         self.limit_document_bytes();
     }
 
-    /// Closes the connections that hold the most unsent documents, until the others are within the limit.
-    fn limit_document_bytes(&mut self) {
-        let max_bytes = self.setup.limits.max_document_bytes;
-        if NEW_DOCUMENT_BYTES.get() < max_bytes / 4 {
-            return;
-        }
-        NEW_DOCUMENT_BYTES.set(0);
-        let slots = self.table.slots.iter();
-        let mut sizes: Vec<_> = slots
-            .map(|(index, slot)| (slot.connection.count_document_bytes(), index))
-            .collect();
-        sizes.sort_unstable();
-        let mut total_bytes = 0;
-        for (bytes, index) in sizes {
-            total_bytes += bytes;
-            if total_bytes > max_bytes {
-                self.close_connection(index, CloseReason::SlowReader);
-            }
-        }
-    }
-
     fn serve_handshake(&mut self, turn: Turn, report: &mut TurnReport) -> Result<(), CloseReason> {
         let configs = self
             .setup
@@ -377,6 +358,10 @@ impl<H: Handler> Worker<H> {
         let slot = &self.table.slots[turn.index];
         let (connection_id, was_half_closed) = (slot.id, slot.connection.is_half_closed());
         let receive_result = self.receive_requests(turn.index, report);
+        if std::mem::take(&mut self.table.slots[turn.index].has_turn_request) {
+            self.handler.handle_turn(connection_id, &mut self.table);
+        }
+        let has_turn_request = self.table.slots[turn.index].has_turn_request;
 
         let kind = self.table.scheduler.get_write_kind(turn);
         let connection = &mut self.table.slots[turn.index].connection;
@@ -404,6 +389,7 @@ impl<H: Handler> Worker<H> {
         let is_bulk_turn = kind == TurnKind::Bulk;
         report.has_bulk_output |= has_more_output && is_bulk_turn;
         report.has_more_work = (has_more_output && !is_bulk_turn)
+            || has_turn_request
             || connection.has_unread_input()
             || (had_pipelined_input && connection.session.is_idle());
         receive_result?;

@@ -1,18 +1,24 @@
 //! The state that the engine writes and that any thread reads.
 //!
-//! The lock order is `timeline`, `cache`, then a fill.
+//! The lock order is `timeline`, `cache`, then a fill or `detached_pages`.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+pub(crate) mod detached_pages;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
 };
 
 use bytes::Bytes;
-use livetier_timeline::{Epoch, PartKey, PartLookup, Timeline, TrackId};
+use livetier_timeline::{Epoch, PartKey, PartLookup, Segment, Timeline, TrackId};
 use livetier_wire::{AppliedPrefix, Backlog, ClusterId, Cursor, Priority};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use self::detached_pages::DetachedPages;
 use crate::{
     Fill,
     cache::Cache,
@@ -34,6 +40,7 @@ pub struct Shared {
     pub(crate) is_confirmed: AtomicBool,
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
+    pub(crate) detached_pages: Mutex<DetachedPages>,
     pub(crate) metrics: Metrics,
     /// Notified after each page of history.
     pub(crate) history_changes: Notify,
@@ -61,13 +68,15 @@ impl Shared {
             is_confirmed: AtomicBool::default(),
             backlog: Backlog::default(),
             cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
+            detached_pages: Mutex::default(),
             metrics,
             history_changes: Notify::new(),
         }
     }
 
     /// Calls `read` under the timeline's read lock, which delays new records, so keep it short and
-    /// do not nest it. The other methods may be called inside. `None` before the first tail.
+    /// do not nest it. The other methods may be called inside, except those that open fills.
+    /// `None` before the first tail.
     pub fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
         let guard = self.timeline.read();
         guard
@@ -114,6 +123,13 @@ impl Shared {
         })
     }
 
+    /// Returns the segment `msn` of the track's missing history. After `None`, its page is fetched
+    /// without waiting for the newer ones.
+    pub fn find_unloaded_segment(&self, epoch: Epoch, track: TrackId, msn: u64) -> Option<Segment> {
+        let mut pages = self.detached_pages.lock();
+        pages.find_segment((epoch, track), msn).cloned()
+    }
+
     /// Returns the part if it is complete in memory. Starts no fill.
     pub fn get_complete_part(&self, key: PartKey) -> Option<Bytes> {
         self.cache.lock().get_complete_part(key)
@@ -142,6 +158,13 @@ impl Shared {
         self.cache.lock().get_held_end((epoch, track))
     }
 
+    /// Near the memory limit, sets the [flags](Fill::get_revocation_flag) of the parts that have been
+    /// evicted for longest and are still held. Returns whether any such part is in memory, in which
+    /// case the caller must reset its responses.
+    pub fn revoke_evicted_parts(&self, now: Instant) -> bool {
+        self.cache.lock().revoke_evicted_parts(now)
+    }
+
     /// The recent records. Only a shield keeps them.
     pub fn backlog(&self) -> &Backlog {
         &self.backlog
@@ -155,7 +178,7 @@ impl Shared {
     }
 
     /// Returns the fills of `part_count` parts from `key` on, and the input that the engine needs if
-    /// this request changes some of them.
+    /// this request changes some of them. Below live priority it reads the timeline.
     pub fn open_fills(
         &self,
         key: PartKey,
@@ -163,12 +186,14 @@ impl Shared {
         priority: Priority,
         requester: Requester,
     ) -> (Vec<Arc<Fill>>, Option<Input>) {
-        let (mut cache, mut changed_fills) = (self.cache.lock(), Vec::new());
-        let fills = Vec::from_iter((key.index..).take(part_count).map(|index| {
-            let (fill, is_changed) = cache.open_fill(PartKey { index, ..key }, priority, requester);
-            changed_fills.extend(is_changed.then(|| fill.clone()));
-            fill
-        }));
+        let timeline = (priority != Priority::Live).then(|| self.timeline.read());
+        let find_length = |key| match timeline.as_ref()?.as_ref()?.1.find_part(key)? {
+            PartLookup::Found { part, .. } => Some(part.length),
+            PartLookup::NotLoaded => self.detached_pages.lock().find_part_length(key),
+            _ => None,
+        };
+        let (fills, changed_fills) =
+            (self.cache.lock()).open_fills(key, part_count, priority, requester, find_length);
         let input = (!changed_fills.is_empty()).then_some(Input::PartsRequested {
             fills: changed_fills,
             priority,

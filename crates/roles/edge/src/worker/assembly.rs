@@ -28,6 +28,8 @@ pub struct Assembly {
     full_head: ResponseHead,
     /// Absent while the segment can grow.
     length: Option<u64>,
+    /// Present if the assembly ends here, and has only the parts that a range selects.
+    selection_end: Option<u64>,
     chunks: Vec<Chunk>,
     received_length: u64,
     /// The total length of the parts whose checksums have matched.
@@ -74,6 +76,7 @@ impl Assembly {
             headers,
             full_head: headers.create_full_head(None),
             length: None,
+            selection_end: None,
             chunks: Vec::new(),
             received_length: 0,
             verified_length: 0,
@@ -101,12 +104,22 @@ impl Assembly {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.length == Some(self.verified_length)
+        self.selection_end.or(self.length) == Some(self.verified_length)
+    }
+
+    /// Makes the empty assembly hold only `bytes` of the file. Its readers' ranges must lie within them.
+    pub fn select_bytes(&mut self, bytes: Range<u64>) {
+        (self.received_length, self.verified_length) = (bytes.start, bytes.start);
+        self.selection_end = Some(bytes.end);
+    }
+
+    pub fn has_revoked_chunk(&self) -> bool {
+        self.chunks.iter().any(Chunk::is_revoked)
     }
 
     /// Makes `bytes` the whole file.
     pub fn set_bytes(&mut self, bytes: Bytes) {
-        self.append_chunk(bytes);
+        self.append_chunk(bytes.into());
         self.verified_length = self.received_length;
         self.append_parts([], Some(self.received_length));
     }
@@ -114,7 +127,7 @@ impl Assembly {
     /// Appends the chunks of `file` that are new.
     pub fn append_rendered(&mut self, file: RenderedFile) {
         for bytes in file.chunks.into_iter().skip(self.chunks.len()) {
-            self.append_chunk(bytes);
+            self.append_chunk(bytes.into());
         }
         self.verified_length = self.received_length;
         self.append_parts([], file.is_complete.then_some(self.received_length));
@@ -166,13 +179,14 @@ impl Assembly {
 
     /// Reads what the fills have, and sends it to every reader.
     pub fn forward_bytes(&mut self, responder: &mut dyn Responder) -> Result<(), FillError> {
-        while let Some(Poll::Ready(result)) = self
-            .fills
-            .front_mut()
-            .map(|(_, reader)| reader.poll_chunk(&self.waker))
+        while let Some((fill, reader)) = self.fills.front_mut()
+            && let Poll::Ready(result) = reader.poll_chunk(&self.waker)
         {
             match result? {
-                Some(bytes) => self.append_chunk(bytes),
+                Some(bytes) => {
+                    let chunk = Chunk::from_revocable(bytes, fill.get_revocation_flag());
+                    self.append_chunk(chunk);
+                }
                 None => {
                     self.fills.pop_front();
                     self.verified_length = self.received_length;
@@ -232,6 +246,10 @@ impl Assembly {
                     self.refusals
                         .send(Refusal::HoldTimeout, reader.id, responder);
                 }
+            } else if now >= reader.arrived_at + self.hold_timeout
+                && responder.is_head_withheld(reader.id)
+            {
+                responder.reset_response(reader.id);
             }
             responder.is_open(reader.id)
         });
@@ -239,9 +257,9 @@ impl Assembly {
         !self.readers.is_empty()
     }
 
-    fn append_chunk(&mut self, bytes: Bytes) {
-        self.received_length += bytes.len() as u64;
-        self.chunks.push(bytes.into());
+    fn append_chunk(&mut self, chunk: Chunk) {
+        self.received_length += chunk.len() as u64;
+        self.chunks.push(chunk);
     }
 
     /// Sends `reader` what is available, and returns whether it needs more.

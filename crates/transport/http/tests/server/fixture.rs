@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -67,6 +67,8 @@ impl TestServer {
             held_requests: Vec::new(),
             unsent_ranges: HashMap::new(),
             counters: handler_counters.clone(),
+            is_revoked: Arc::default(),
+            turn_waiter: None,
         };
         Self {
             has_resetting_clients: false,
@@ -132,6 +134,9 @@ struct TestHandler {
     held_requests: Vec<RequestId>,
     unsent_ranges: HashMap<RequestId, Range<usize>>,
     counters: Arc<Counters>,
+    is_revoked: Arc<AtomicBool>,
+    /// With the number of turns that it still needs.
+    turn_waiter: Option<(RequestId, usize)>,
 }
 
 impl Handler for TestHandler {
@@ -167,6 +172,19 @@ impl Handler for TestHandler {
             "/document" => {
                 let document = Chunk::from_document(PATTERN[..length].to_vec().into());
                 responder.respond(id, &build_head(Some(length)), &[document]);
+            }
+            "/revocable" => {
+                let chunk = Chunk::from_revocable(PATTERN.slice(..length), self.is_revoked.clone());
+                responder.respond(id, &build_head(Some(length)), &[chunk]);
+            }
+            "/revoke" => {
+                self.is_revoked.store(true, Ordering::Relaxed);
+                responder.set_timer(responder.now());
+                self.held_requests.push(id);
+            }
+            "/after-two-turns" => {
+                self.turn_waiter = Some((id, 2));
+                responder.request_turn(id.connection);
             }
             "/reset" => {
                 responder.start_response(id, &build_head(None));
@@ -242,6 +260,21 @@ impl Handler for TestHandler {
                 responder.reset_response(id);
             }
         }
+    }
+
+    fn handle_turn(&mut self, connection: u64, responder: &mut dyn Responder) {
+        match self.turn_waiter.take().unwrap() {
+            (id, 1) => send_text(id, "rendered".into(), responder),
+            (id, turn_count) => {
+                self.turn_waiter = Some((id, turn_count - 1));
+                responder.request_turn(connection);
+            }
+        }
+    }
+
+    fn handle_timer(&mut self, responder: &mut dyn Responder) {
+        responder.reset_revoked_responses();
+        self.handle_message(ReleaseHeld(0), responder);
     }
 
     fn handle_cancel(&mut self, _: RequestId, _: &mut dyn Responder) {

@@ -1,7 +1,7 @@
 //! Runs the scheduler against seeded audiences in virtual time.
 
 mod client;
-mod sweep;
+mod world;
 
 use std::ops::Range;
 use std::time::Duration;
