@@ -50,6 +50,8 @@ const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
 const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(250);
 /// Such a hold is expected for this long after such a response, and for the first request.
 const POLLING_DURATION: Duration = Duration::from_secs(7);
+/// A reload that a slow link has delayed gets a turn this long after the previous one, or its playlist would be 4 parts old.
+const MAX_TURN_SPACING: Duration = Duration::from_millis(880);
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
 const MAX_RETRY_WAIT: Duration = Duration::from_millis(750);
 /// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
@@ -307,6 +309,9 @@ impl Scheduler {
             true if client.is_interrupted() => MAX_INTERRUPTED_POLL_WAIT,
             true if client.is_expected && client.status == Status::Undecided => MAX_EXPECTED_WAIT,
             true => MAX_POLL_WAIT,
+            false if now < client.turn_time + MAX_TURN_SPACING - MAX_POLL_WAIT => {
+                MAX_INPUT_WAIT.min(client.turn_time + MAX_TURN_SPACING - now)
+            }
             false => MAX_INPUT_WAIT,
         };
         client

@@ -477,3 +477,16 @@ fn shed_client_of_small_bodies_is_established_once_it_has_caught_up() {
     }
     assert!(thread.scheduler.clients[0].is_established(thread.now));
 }
+
+#[test]
+fn reload_that_a_slow_link_has_delayed_waits_less() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.shed_client(0, thread.now);
+    thread.scheduler.schedule_input(0, thread.now);
+    thread.serve_turn(LARGE_BODY);
+    let turn_time = thread.now;
+    thread.sleep_for(300);
+    thread.scheduler.schedule_input(0, thread.now);
+    let deadline = thread.scheduler.clients[0].compute_deadline();
+    assert!(deadline < turn_time + 3 * INTERVAL);
+}
