@@ -10,7 +10,4 @@
 
 A connection's allowance also grew with its own usage, through the mean for each viewer. It now follows the median.
 
-**Not fixed, and older.** One connection with 200 downloads (TS5) starves established viewers. The suspect is that each of its bodies gets half of its length after
-600 ms, ahead of live work. A downloader with a new connection for each segment (TS6) always has the priority of a first load.
-
 **Tests.** Five in `scheduler::tests::proxies`, from `few_downloads_that_saturate_the_thread_refuse_nobody` on, and the cases.

@@ -490,3 +490,53 @@ fn reload_that_a_slow_link_has_delayed_waits_less() {
     let deadline = thread.scheduler.clients[0].compute_deadline();
     assert!(deadline < turn_time + 3 * INTERVAL);
 }
+
+#[test]
+fn crowd_that_resumes_loses_its_protection_once_it_delays_the_others() {
+    for (delay_count, is_protected) in [(1.4, true), (1.6, false)] {
+        let mut thread = Thread::with_clients(10);
+        thread.add_arrivals(60, false);
+        let Thread { scheduler, now } = &mut thread;
+        let ranks = Vec::from_iter((10..70).map(|index| {
+            scheduler
+                .admit_client(index, Applicant::Resuming, *now)
+                .unwrap()
+                .0
+        }));
+        scheduler.protection.record_delay(delay_count);
+        scheduler.finish_sample(*now);
+        assert_eq!(scheduler.protection.is_protected(ranks[0]), is_protected);
+        assert!(
+            scheduler
+                .protection
+                .is_protected(scheduler.get_rank(0, *now))
+        );
+    }
+}
+
+#[test]
+fn protected_clients_that_are_starved_do_not_raise_the_capacity() {
+    let mut thread = Thread::with_clients(40);
+    let limits = [(40, 0.0), (10, 2.0)].map(|(served_count, delay_count)| {
+        for _ in 0..80 {
+            for index in 0..served_count {
+                thread.scheduler.schedule_input(39 - index, thread.now);
+                let turn = thread.scheduler.poll_turn(thread.now).unwrap();
+                thread.now += Duration::from_millis(1);
+                (thread.scheduler).finish_turn(
+                    turn,
+                    TurnReport {
+                        request_count: 1,
+                        ..TurnReport::default()
+                    },
+                    thread.now,
+                );
+            }
+            thread.sleep_for(100 - served_count as u64);
+            thread.scheduler.protection.record_delay(delay_count);
+            thread.scheduler.finish_sample(thread.now);
+        }
+        thread.scheduler.protection.limit.unwrap()
+    });
+    assert!(limits[1] < 1.05 * limits[0], "limits={limits:?}");
+}

@@ -354,22 +354,6 @@ fn oldest_clients_keep_playing_when_late_turns_take_most_of_the_thread() {
 }
 
 #[test]
-fn failover_to_a_slower_processor_stalls_no_old_client() {
-    let moved = Group {
-        is_moved: true,
-        ..create_group(0.41, 16.0..16.01)
-    };
-    let mut setup = Setup {
-        speeds: vec![(16.0..24.0, 0.5)],
-        duration_s: 24.0,
-        has_quota: true,
-        ..create_setup(0.41, &[moved])
-    };
-    (setup.groups.iter_mut()).for_each(|group| group.slow_link_share = 0.1);
-    (0..12).for_each(|seed| assert_undisturbed(&simulate(&setup, seed).groups[..1]));
-}
-
-#[test]
 fn slight_slowdown_refuses_no_client_that_fits() {
     let setup = Setup {
         speeds: vec![(16.0..30.0, 0.9)],

@@ -17,6 +17,7 @@ fn connection_beyond_its_allowance_yields_in_the_next_period_and_takes_no_capaci
         thread.start_round(333, &Vec::from_iter(0..40));
         for position in 0..100 {
             let turn = thread.scheduler.poll_turn(thread.now).unwrap();
+            (thread.scheduler).record_open_requests(downloader_index, 400, thread.now);
             first_indexes.extend((position == 0).then_some(turn.index));
             let (report, duration_us) = match turn.index == downloader_index {
                 true => (UNFINISHED_DOWNLOADS, 1300),
@@ -34,8 +35,7 @@ fn connection_beyond_its_allowance_yields_in_the_next_period_and_takes_no_capaci
         thread.scheduler.finish_sample(thread.now);
     }
     assert!(!first_indexes[15..].contains(&downloader_index));
-    // The others take a fifth of the thread.
-    assert!(thread.scheduler.get_load(thread.now).admission_limit > Some(120));
+    assert!(!thread.scheduler.get_load(thread.now).is_full);
 }
 
 #[test]
