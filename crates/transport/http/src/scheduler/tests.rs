@@ -1,3 +1,4 @@
+mod downloads;
 mod proxies;
 
 use super::*;
@@ -24,14 +25,16 @@ struct Thread {
 impl Thread {
     /// The clients have finished joining, and the last one is the most senior.
     fn with_clients(count: usize) -> Self {
+        Self::with_applicants(count, Applicant::New)
+    }
+
+    fn with_applicants(count: usize, applicant: Applicant) -> Self {
         let now = Instant::now();
         let scheduler = Scheduler::new(LinkClock::new(now), now);
         let mut thread = Self { scheduler, now };
         let indexes = Vec::from_iter((0..count).map(|_| thread.scheduler.add_client(false, now)));
         for &index in indexes.iter().rev() {
-            thread
-                .scheduler
-                .admit_client(index, Applicant::New, thread.now);
+            thread.scheduler.admit_client(index, applicant, thread.now);
             thread.sleep_for(1);
         }
         thread.sleep_for(2000);
@@ -249,9 +252,13 @@ fn few_costly_connections_leave_room_unless_they_fill_the_thread() {
 }
 
 #[test]
-fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() {
-    for (has_spare_server, waits_ms) in [(false, &[666, 666][..]), (true, &[666])] {
-        let mut thread = Thread::with_clients(1);
+fn late_client_is_shed_at_its_second_late_turn_or_at_once_if_it_can_move() {
+    for (has_spare_server, applicant, waits_ms) in [
+        (false, Applicant::Resuming, &[666, 666][..]),
+        (true, Applicant::New, &[666, 666]),
+        (true, Applicant::Resuming, &[666]),
+    ] {
+        let mut thread = Thread::with_applicants(1, applicant);
         thread.scheduler.has_spare_server = has_spare_server;
         thread.start_round(333, &[0]);
         for &wait_ms in waits_ms {
@@ -275,7 +282,7 @@ fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() 
 
 #[test]
 fn client_that_stays_is_not_told_of_its_next_shedding() {
-    let mut thread = Thread::with_clients(1);
+    let mut thread = Thread::with_applicants(1, Applicant::Resuming);
     thread.scheduler.has_spare_server = true;
     for has_refused in [true, false] {
         thread.start_round(333, &[0]);
@@ -448,4 +455,88 @@ fn full_socket_does_not_postpone_the_timeout_of_bulk_output() {
     thread.scheduler.schedule_input(0, thread.now);
     let turn = thread.serve_turn(LARGE_BODY).unwrap();
     assert_eq!((turn.index, turn.kind), (1, TurnKind::DueBulk));
+}
+
+#[test]
+fn shed_client_of_small_bodies_is_established_once_it_has_caught_up() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.shed_client(0, thread.now);
+    thread.sleep_for(2000);
+    (thread.scheduler)
+        .admit_client(0, Applicant::Resuming, thread.now)
+        .unwrap();
+    thread.scheduler.expect_input(0);
+    for _ in 0..6 {
+        thread.scheduler.schedule_input(0, thread.now);
+        thread.serve_turn(TurnReport {
+            sent_bytes: 5000,
+            request_count: 2,
+            ..TurnReport::default()
+        });
+        thread.sleep_for(333);
+    }
+    assert!(thread.scheduler.clients[0].is_established(thread.now));
+}
+
+#[test]
+fn reload_that_a_slow_link_has_delayed_waits_less() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.shed_client(0, thread.now);
+    thread.scheduler.schedule_input(0, thread.now);
+    thread.serve_turn(LARGE_BODY);
+    let turn_time = thread.now;
+    thread.sleep_for(300);
+    thread.scheduler.schedule_input(0, thread.now);
+    let deadline = thread.scheduler.clients[0].compute_deadline();
+    assert!(deadline < turn_time + 3 * INTERVAL);
+}
+
+#[test]
+fn crowd_that_resumes_loses_its_protection_once_it_delays_the_others() {
+    for (delay_count, is_protected) in [(1.4, true), (1.6, false)] {
+        let mut thread = Thread::with_clients(10);
+        thread.add_arrivals(60, false);
+        let Thread { scheduler, now } = &mut thread;
+        let ranks = Vec::from_iter((10..70).map(|index| {
+            scheduler
+                .admit_client(index, Applicant::Resuming, *now)
+                .unwrap()
+                .0
+        }));
+        scheduler.protection.record_delay(delay_count);
+        scheduler.finish_sample(*now);
+        assert_eq!(scheduler.protection.is_protected(ranks[0]), is_protected);
+        assert!(
+            scheduler
+                .protection
+                .is_protected(scheduler.get_rank(0, *now))
+        );
+    }
+}
+
+#[test]
+fn protected_clients_that_are_starved_do_not_raise_the_capacity() {
+    let mut thread = Thread::with_clients(40);
+    let limits = [(40, 0.0), (10, 2.0)].map(|(served_count, delay_count)| {
+        for _ in 0..80 {
+            for index in 0..served_count {
+                thread.scheduler.schedule_input(39 - index, thread.now);
+                let turn = thread.scheduler.poll_turn(thread.now).unwrap();
+                thread.now += Duration::from_millis(1);
+                (thread.scheduler).finish_turn(
+                    turn,
+                    TurnReport {
+                        request_count: 1,
+                        ..TurnReport::default()
+                    },
+                    thread.now,
+                );
+            }
+            thread.sleep_for(100 - served_count as u64);
+            thread.scheduler.protection.record_delay(delay_count);
+            thread.scheduler.finish_sample(thread.now);
+        }
+        thread.scheduler.protection.limit.unwrap()
+    });
+    assert!(limits[1] < 1.05 * limits[0], "limits={limits:?}");
 }
