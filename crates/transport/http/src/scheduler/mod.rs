@@ -50,6 +50,8 @@ const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
 const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(250);
 /// Such a hold is expected for this long after such a response, and for the first request.
 const POLLING_DURATION: Duration = Duration::from_secs(7);
+/// A reload that a slow link has delayed gets a turn this long after the previous one, or its playlist would be 4 parts old.
+const MAX_TURN_SPACING: Duration = Duration::from_millis(880);
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
 const MAX_RETRY_WAIT: Duration = Duration::from_millis(750);
 /// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
@@ -152,6 +154,8 @@ struct Client {
     startup_end_time: Instant,
     /// It was admitted as [`crate::Applicant::New`].
     is_new: bool,
+    /// Its client's first request went to another server or named several, so a refusal can move it.
+    has_other_server: bool,
     /// When it was last told that it was shed.
     refusal_time: Option<Instant>,
     /// Its last turn was late.
@@ -183,6 +187,8 @@ struct Client {
     is_bulk_due: bool,
     /// What it has used in the current period: bytes, and [`turns::REQUEST_COST_BYTES`] for each request.
     usage: u64,
+    /// It exceeded its allowance in the last period, and still had output.
+    is_downloading: bool,
 }
 
 impl Scheduler {
@@ -234,6 +240,7 @@ impl Scheduler {
             first_load_end_time: now,
             startup_end_time: now,
             is_new: false,
+            has_other_server: true,
             refusal_time: None,
             was_late: false,
             response_deadline: now,
@@ -251,6 +258,7 @@ impl Scheduler {
             bulk_deadline: None,
             is_bulk_due: false,
             usage: 0,
+            is_downloading: false,
         });
         self.client_prefetcher = SlabPrefetcher::new(&self.clients, index);
         index
@@ -301,6 +309,9 @@ impl Scheduler {
             true if client.is_interrupted() => MAX_INTERRUPTED_POLL_WAIT,
             true if client.is_expected && client.status == Status::Undecided => MAX_EXPECTED_WAIT,
             true => MAX_POLL_WAIT,
+            false if now < client.turn_time + MAX_TURN_SPACING - MAX_POLL_WAIT => {
+                MAX_INPUT_WAIT.min(client.turn_time + MAX_TURN_SPACING - now)
+            }
             false => MAX_INPUT_WAIT,
         };
         client
@@ -506,12 +517,17 @@ impl Client {
         self.weight > 1
     }
 
+    /// Whether a refusal would take its client to a spare server. A proxy can retry there.
+    fn can_move(&self, now: Instant) -> bool {
+        (self.has_other_server || self.is_shared()) && !self.has_stayed(now)
+    }
+
     fn is_interrupted(&self) -> bool {
         matches!(self.status, Status::Shed | Status::Interrupted)
     }
 
     fn is_established(&self, now: Instant) -> bool {
-        self.is_admitted() && now >= self.established_time
+        self.is_admitted() && now >= self.established_time && !self.is_downloading
     }
 
     fn get_lane(&self) -> Lane {
