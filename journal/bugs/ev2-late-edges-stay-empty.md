@@ -19,3 +19,9 @@ The smallest audience divided by the largest, in a simulation of 10 edges of whi
 **Test.** `arrivals_fill_edges_that_start_late_at_any_load`. The event was not run again for this.
 
 **Cost.** An edge that some viewers cannot reach gets up to four times its share of arrivals, who then use their spare pathway. An edge that starts after the wave stays empty.
+
+## The count of viewers
+
+`livetier status` and `edge_viewers` counted a proxy's HTTP/2 connection as one viewer. They now use the estimate that admission derives from its open requests, which is
+read once a second. 400 low-latency players on 8 connections show as 397 to 400, where they showed as 8. The test is `shared_connection_counts_as_its_viewers`.
+Players that hold no request are undercounted, and a connection that mixes streams counts for that of its latest request.

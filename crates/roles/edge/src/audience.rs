@@ -52,11 +52,21 @@ pub struct ActiveConnections {
 }
 
 struct ActiveConnection {
-    /// A connection without a key is one viewer.
+    /// A connection without a key counts as `viewer_count` viewers.
     key: Option<SessionKey>,
+    viewer_count: u32,
     stream_name: Option<Arc<str>>,
     expires_at: Instant,
     timeout: Duration,
+}
+
+/// What a connection's latest request shows.
+pub struct Usage {
+    pub stream_name: Option<Arc<str>>,
+    /// A whole-segment player can be idle for so long, and for longer after a short segment.
+    pub target_duration: Duration,
+    /// More than 1 on a proxy's HTTP/2 connection.
+    pub viewer_count: u32,
 }
 
 /// The requests of one connection.
@@ -83,10 +93,10 @@ impl Audience {
     /// Adds `connection` if `change` is 1, and removes it if that is -1.
     fn adjust_connections(&self, connection: &ActiveConnection, change: i32) {
         let totals = &mut *self.0.lock();
-        totals.all.adjust_connections(connection.key, change);
+        totals.all.adjust_connections(connection, change);
         if let Some(name) = &connection.stream_name {
             let counts = totals.by_stream.entry(name.clone()).or_default();
-            counts.adjust_connections(connection.key, change);
+            counts.adjust_connections(connection, change);
             if counts.viewer_count == 0 {
                 totals.by_stream.remove(name);
             }
@@ -95,9 +105,10 @@ impl Audience {
 }
 
 impl Counts {
-    /// Adds `change`, which is 1 or -1, to the connections with `key`.
-    fn adjust_connections(&mut self, key: Option<SessionKey>, change: i32) {
-        let Some(key) = key else {
+    /// Adds `change`, which is 1 or -1, to the connections with the key of `connection`.
+    fn adjust_connections(&mut self, connection: &ActiveConnection, change: i32) {
+        let Some(key) = connection.key else {
+            let change = change * connection.viewer_count as i32;
             self.viewer_count = self.viewer_count.saturating_add_signed(change);
             return;
         };
@@ -114,8 +125,7 @@ impl Counts {
 }
 
 impl ActiveConnections {
-    /// Records an admitted request for a playlist or media. `describe_stream` returns the name of its
-    /// stream, and the target duration: a whole-segment player can be idle for so long, and for longer after a short segment.
+    /// Records an admitted request for a playlist or media.
     #[inline]
     pub fn record_request(
         &mut self,
@@ -123,7 +133,7 @@ impl ActiveConnections {
         activity: &mut Activity,
         connection_id: u64,
         compute_key: impl FnOnce() -> Option<SessionKey>,
-        describe_stream: impl FnOnce() -> (Option<Arc<str>>, Duration),
+        describe_usage: impl FnOnce() -> Usage,
         now: Instant,
     ) {
         activity.request_count += 1;
@@ -132,7 +142,11 @@ impl ActiveConnections {
         }
         activity.connection_id = connection_id;
         activity.next_renewal_at = Some(now + RENEWAL_INTERVAL);
-        let (stream_name, target_duration) = describe_stream();
+        let Usage {
+            stream_name,
+            target_duration,
+            viewer_count,
+        } = describe_usage();
         let timeout = match activity.is_low_latency {
             true => LOW_LATENCY_TIMEOUT,
             false => ACTIVITY_TIMEOUT.max(2 * target_duration + RENEWAL_INTERVAL),
@@ -142,15 +156,17 @@ impl ActiveConnections {
             Entry::Occupied(entry) => {
                 let connection = entry.into_mut();
                 (connection.expires_at, connection.timeout) = (expires_at, timeout);
-                if connection.stream_name != stream_name {
+                if connection.stream_name != stream_name || connection.viewer_count != viewer_count
+                {
                     audience.adjust_connections(connection, -1);
-                    connection.stream_name = stream_name;
+                    (connection.stream_name, connection.viewer_count) = (stream_name, viewer_count);
                     audience.adjust_connections(connection, 1);
                 }
             }
             Entry::Vacant(entry) => {
                 let connection = entry.insert(ActiveConnection {
                     key: compute_key(),
+                    viewer_count,
                     stream_name,
                     expires_at,
                     timeout,
@@ -210,19 +226,45 @@ impl ActiveConnections {
 mod tests {
     use super::*;
 
+    fn create_usage(target_duration_s: u64, viewer_count: u32) -> Usage {
+        Usage {
+            stream_name: Some("final".into()),
+            target_duration: Duration::from_secs(target_duration_s),
+            viewer_count,
+        }
+    }
+
     /// Returns the whole seconds for which one request counts, if its answer takes `hold_time_s`.
     fn measure_activity_s(target_duration_s: u64, hold_time_s: u64) -> u64 {
         let (audience, start) = (Audience::default(), Instant::now());
         let mut connections = ActiveConnections::default();
-        let describe_stream = || (None, Duration::from_secs(target_duration_s));
+        let describe_usage = || create_usage(target_duration_s, 1);
         let activity = &mut Activity::default();
-        connections.record_request(&audience, activity, 1, || None, describe_stream, start);
+        connections.record_request(&audience, activity, 1, || None, describe_usage, start);
         let has_expired = |&elapsed_s: &u64| {
             let now = start + Duration::from_secs(elapsed_s);
             connections.remove_expired(&audience, |_| elapsed_s < hold_time_s, now);
             audience.count_viewers() == 0
         };
         (0..100).find(has_expired).unwrap()
+    }
+
+    #[test]
+    fn shared_connection_counts_as_its_viewers() {
+        let (audience, start) = (Audience::default(), Instant::now());
+        let (mut connections, mut activity) = (ActiveConnections::default(), Activity::default());
+        for (elapsed_s, viewer_count) in (0..).zip([1, 100, 40]) {
+            let now = start + Duration::from_secs(elapsed_s);
+            let describe_usage = || create_usage(2, viewer_count);
+            connections.record_request(&audience, &mut activity, 1, || None, describe_usage, now);
+            assert_eq!(audience.count_viewers(), viewer_count);
+            assert_eq!(
+                audience.count_stream_viewers(),
+                [("final".into(), viewer_count)]
+            );
+        }
+        connections.remove_connection(&audience, activity);
+        assert_eq!(audience.count_viewers(), 0);
     }
 
     #[test]
@@ -246,8 +288,8 @@ mod tests {
             let now = start + Duration::from_millis(elapsed_ms);
             let is_playing = elapsed_ms < moved_at_ms;
             if is_playing && elapsed_ms % 350 == 0 {
-                let describe_stream = || (None, Duration::from_secs(2));
-                connections.record_request(&audience, activity, 1, || None, describe_stream, now);
+                let describe_usage = || create_usage(2, 1);
+                connections.record_request(&audience, activity, 1, || None, describe_usage, now);
             }
             connections.remove_expired(&audience, |_| is_playing, now);
             assert!(!is_playing || audience.count_viewers() == 1);

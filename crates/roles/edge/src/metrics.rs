@@ -147,7 +147,7 @@ impl Metrics {
         self.queue_delay
             .set(find_max(|load| load.queue_delay.as_secs_f64()));
         self.link_load.set(find_max(|load| load.link_utilization));
-        // The threads count connections, of which a viewer may have several.
+        // The threads count each connection of an HTTP/1.1 viewer.
         let admitted_count: usize = loads.clone().map(|load| load.admitted_count).sum();
         let limit: Option<usize> = loads.map(|load| load.admission_limit).sum();
         let viewers_per_connection = f64::from(viewer_count.max(1)) / admitted_count.max(1) as f64;

@@ -278,6 +278,10 @@ impl Responder for ManualServer {
         }
     }
 
+    fn count_clients(&self, _: RequestId) -> usize {
+        1
+    }
+
     fn count_queued_bytes(&self, id: RequestId) -> usize {
         *self.queued_bytes.get(&id.connection).unwrap_or(&0)
     }

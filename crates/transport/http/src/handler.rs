@@ -120,6 +120,9 @@ pub trait Responder {
     /// Whether the connection with this [`RequestId::connection`] has a request that is not fully answered.
     fn has_request(&self, connection: u64) -> bool;
 
+    /// Estimates the clients that share the connection of `id` from its open requests. It is at least 1.
+    fn count_clients(&self, id: RequestId) -> usize;
+
     /// Returns the body bytes that wait on the HTTP/2 connection of `id`, and otherwise 0.
     fn count_queued_bytes(&self, id: RequestId) -> usize;
 

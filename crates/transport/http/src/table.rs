@@ -202,6 +202,13 @@ impl Responder for ConnectionTable {
         slot.is_some_and(|slot| slot.id == connection && !slot.connection.session.is_idle())
     }
 
+    fn count_clients(&self, id: RequestId) -> usize {
+        match self.is_open(id) {
+            true => self.scheduler.count_clients(to_slot_index(id)),
+            false => 1,
+        }
+    }
+
     fn count_queued_bytes(&self, id: RequestId) -> usize {
         let slot = self
             .slots

@@ -9,6 +9,7 @@ use super::{
     metering::Meter,
 };
 use crate::{
+    audience::Usage,
     refusal::Refusal,
     route::{DocumentKind, Resource, Route, find_parameter},
     sessions::Membership,
@@ -68,7 +69,7 @@ impl Worker {
             is_admitted || responder.was_shed(request.id) || connection.membership.is_some();
         let is_refused = match route.resource {
             Resource::Track { file, .. } => {
-                self.count_viewer(connection, request, route, is_admitted);
+                self.count_viewer(connection, request, route, is_admitted, responder);
                 // A playlist may have named any published media.
                 matches!(file, TrackFile::Playlist(_)) && !is_served
             }
@@ -118,6 +119,7 @@ impl Worker {
         request: &Request,
         route: &Route,
         is_admitted: bool,
+        responder: &dyn Responder,
     ) {
         let (audience, activity) = (&self.shared.audience, &mut connection.activity);
         if !is_admitted {
@@ -134,7 +136,11 @@ impl Worker {
             || connection.is_http1.then(compute_key),
             || {
                 let stream_name = connection.meter.as_ref().map(Meter::get_stream_name);
-                (stream_name.cloned(), self.view.get_target_duration(route))
+                Usage {
+                    stream_name: stream_name.cloned(),
+                    target_duration: self.view.get_target_duration(route),
+                    viewer_count: responder.count_clients(request.id) as u32,
+                }
             },
             self.timer_fired_at,
         );

@@ -209,6 +209,11 @@ impl Scheduler {
         }
     }
 
+    /// See [`crate::Responder::count_clients`].
+    pub fn count_clients(&self, index: usize) -> usize {
+        self.clients[index].weight
+    }
+
     /// Whether the connection at `index` was shed, and no turn has reported a refusal since.
     pub fn needs_refusal(&self, index: usize) -> bool {
         self.clients[index].status == Status::Shed
