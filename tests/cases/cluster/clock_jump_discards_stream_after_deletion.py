@@ -5,8 +5,7 @@ Trigger: a stream is deleted while the gateway is stopped. The gateway and the n
 outage of the origins, in which the gateway's clock jumps 20 s ahead and the gateway restarts.
 With `--origin` no clock jumps, but that of the
 origin that receives the DELETE is 20 s ahead. `--control` has correct clocks.
-Expected: each confirmed segment of the next encoder is published. If a wrong clock leaves open whether it began after the
-deletion, it gets 409 `stream_deleted` and its confirmed segments are recorded.
+Expected: each confirmed segment of the next encoder is published.
 """
 
 import signal
@@ -16,7 +15,6 @@ import time
 from support.deployment import ORIGINS, Deployment
 from support.environment import IS_CONTROL, find_faketime_library, require_condition, wait_until_blocking
 from support.procedures import TaggedEncoder, check_encoders, get_stream, start_nodes, stop_nodes
-from support.recordings import list_unrecorded_segments
 from support.runner import run_case
 
 CLOCK_OFFSET_S = 0 if IS_CONTROL else 20
@@ -64,9 +62,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     time.sleep(7)
     new_encoder.stop()
     time.sleep(3)
-    if IS_CONTROL or not any("stream_deleted" in error for error in new_encoder.errors):
-        return check_encoders(deployment, [new_encoder])
-    return list_unrecorded_segments(deployment, new_encoder)
+    return check_encoders(deployment, [new_encoder])
 
 
 run_case(find_violations, Deployment(gateway_count=1))

@@ -13,8 +13,7 @@ from support.scripted_encoder import ScriptedEncoder
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
-    # The tracks of a named run restart together.
-    encoder = ScriptedEncoder(cluster, offsets_s={"video": 600, "audio": 600}, run_path="final")
+    encoder = ScriptedEncoder(cluster, offsets_s={"video": 600, "audio": 600})
     await encoder.send_inits()
     await encoder.send_segments(range(4))
     if not IS_CONTROL:

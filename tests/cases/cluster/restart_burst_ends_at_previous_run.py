@@ -1,13 +1,13 @@
 """A restarted encoder whose burst ends just after the previous run's timestamps is published under that run's section.
 
 Trigger: the first run lasts 4 s. The second one has another width, and sends its first 4 to 5 s at once.
-Expected: both runs, complete, each with its section. Without run names the second may get 409 instead.
- `--control` omits the burst.
+Expected: both runs, complete, each with its section. With `--allow-ambiguous-run` the second may get 409 instead.
+`--control` omits the burst.
 """
 
 import asyncio
 
-from support.environment import HAS_RUN_NAMES, IS_CONTROL, get_time, log_event
+from support.environment import ALLOWS_AMBIGUOUS_RUN, IS_CONTROL, get_time, log_event
 from support.gateway import GatewayCluster
 from support.published import format_segments, list_lost_segments, read_track
 from support.recordings import fetch_cluster_recordings, list_recorded_tags
@@ -31,7 +31,7 @@ async def check_stream(cluster: GatewayCluster, index: int, burst_s: float) -> N
     text = format_segments(segments)
     check_sections(cluster, segments, first, second)
     log_event(f"{stream}: {text}")
-    is_ambiguous = not HAS_RUN_NAMES and 409 in second.statuses.values()
+    is_ambiguous = ALLOWS_AMBIGUOUS_RUN and 409 in second.statuses.values()
     if is_ambiguous:
         recorded = list_recorded_tags(fetch_cluster_recordings(cluster, "video", stream))
         if not text.startswith("a0 a1") or list_lost_segments(second, "video", recorded):

@@ -5,6 +5,7 @@ Trigger, without a fault. The first ffmpeg publishes at 96x64 and exits. The sec
   later      after a run of 12 s, it starts 10 s later and copies that file at 5 times real time
   live       after a run of 2 s, it reads live MPEG-TS in real time. ffmpeg probes 5 s of it, and sends those at once.
 Expected: all frames of the first run, then the 900 frames of the second one, in order and without a decoding error.
+With `--allow-ambiguous-run`, one segment of the second run may get 409 instead.
 `--control` lets the second encoder read the file in real time.
 """
 
@@ -12,7 +13,7 @@ import asyncio
 import os
 import subprocess
 
-from support.environment import HAS_RUN_NAMES, HOST, IS_CONTROL, create_run_path, log_event
+from support.environment import ALLOWS_AMBIGUOUS_RUN, HOST, IS_CONTROL, create_run_path, log_event
 from support.ffmpeg import H264_OPTIONS, start_dash_encoder, wait_for_exit
 from support.gateway import GatewayCluster
 from support.published import probe_frames, read_track
@@ -62,7 +63,7 @@ async def check_stream(
         words.append("undecodable" if errors or not frames else str(frames[0][1]))
     log_event(f"{stream} (decoded width of each segment): {' '.join(words)}")
     # Without run names, the segment that reaches the first run's end can be refused.
-    is_ambiguous = not HAS_RUN_NAMES and await cluster.has_ambiguous_refusal(stream)
+    is_ambiguous = ALLOWS_AMBIGUOUS_RUN and await cluster.has_ambiguous_refusal(stream)
     if error_count or widths not in [
         [96] * 30 * first_duration_s + [128] * count for count in {900, 900 - 60 * is_ambiguous}
     ]:

@@ -9,7 +9,7 @@ Expected: each stream has all 1,000 frames of the first encoder, and none of the
 import asyncio
 
 from support.boxes import find_box, iterate_boxes
-from support.environment import HAS_RUN_NAMES, IS_CONTROL, log_event
+from support.environment import IS_CONTROL, log_event
 from support.ffmpeg import H264_OPTIONS, start_dash_encoder, wait_for_exit
 from support.gateway import GatewayCluster
 from support.published import read_track
@@ -43,9 +43,7 @@ async def check_stream(cluster: GatewayCluster, delay_s: float) -> None:
             moofs = [content for kind, content in iterate_boxes(segment.body) if kind == "moof"]
             frame_count += sum(int.from_bytes(find_box(moof, "traf/trun")[4:8], "big") for moof in moofs)
     log_event(f"{stream} (encoder/width of the section): {' '.join(words)}")
-    # Without run names, the timestamps of the two meet once in each other's timescale, which can cost two segments.
-    is_ambiguous = not HAS_RUN_NAMES and await cluster.has_ambiguous_refusal(stream)
-    if foreign_msns or frame_count < 25 * (DURATION_S - 4 * is_ambiguous):
+    if foreign_msns or frame_count < 25 * DURATION_S:
         cluster.add_violation(
             "wrong media",
             f"{stream} has frame_count={frame_count} of the first encoder, and the second one's media in msns={foreign_msns}",

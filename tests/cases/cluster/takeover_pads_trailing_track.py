@@ -2,12 +2,13 @@
 
 Trigger: two encoders feed two gateways. The active encoder's audio trails its video by 5 s. Its gateway is cut off from the origins,
 and the standby takes over after the video's last segment.
-Expected: each segment that the first gateway confirmed is recorded. Its video is also published from one of the
-encoders, apart from 1 segment at the takeover. The stream has passed up to 4 segments of the trailing audio by then.
+Expected: each segment that the first gateway confirmed is recorded, and published from one of the encoders, apart from
+1 at the takeover. With `--allow-gaps`, up to 4 segments of the trailing audio may be only recorded.
 --control: the audio does not trail.
 """
 
 import asyncio
+import sys
 
 from support.cluster import LINK_SILENT
 from support.environment import IS_CONTROL
@@ -41,7 +42,7 @@ async def run_scenario(cluster) -> None:
         if unrecorded := list_lost_segments(active, track, recorded_tags):
             cluster.add_violation("lost", f"track {track}: segments {unrecorded} got 200 and are not recorded")
         lost = [segment for segment in active.list_confirmed(track) if segment not in published]
-        if len(lost) > (1 if track == "video" or IS_CONTROL else 4):
+        if len(lost) > (4 if track == "audio" and "--allow-gaps" in sys.argv else 1):
             cluster.add_violation(
                 "lost", f"track {track}: segments {lost} got 200 from gateway-1 and were published by neither gateway"
             )

@@ -18,6 +18,8 @@ BASE_PORT = int(os.environ.get("AUDIT_BASE_PORT", "16000"))
 PORT_COUNT = 200
 HOST = "127.0.0.1"
 HAS_RUN_NAMES = os.environ.get("AUDIT_RUN_NAMES") == "1"
+# Accepts 409 `ambiguous_run` for valid media, so that a case can guard a fix while that bug is open.
+ALLOWS_AMBIGUOUS_RUN = "--allow-ambiguous-run" in sys.argv and not HAS_RUN_NAMES
 IS_CONTROL = "--control" in sys.argv
 ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
 START_TIME = time.monotonic()

@@ -31,16 +31,3 @@ def fetch_cluster_recordings(cluster, track: str, stream="final") -> bytes:
 def list_recorded_tags(recordings: bytes) -> list[tuple[str, int, int]]:
     """Returns (run, segment, index) of each fragment of a scripted encoder."""
     return [(run.decode(), int(segment), int(index)) for run, _, segment, index in TAG_PATTERN.findall(recordings)]
-
-
-def list_unrecorded_segments(deployment, encoder, published_tags=None) -> list[str]:
-    """Returns a violation for each confirmed segment of a `TaggedEncoder` that is neither recorded nor published whole."""
-    port, token = deployment.nodes["origin-1"].base_port + 1, deployment.read_token("admin")
-    tags = {track: list_recorded_tags(fetch_recordings(port, token, track)) for track in encoder.inits}
-    for track, published in (published_tags or {}).items():
-        tags[track] += published
-    return [
-        f"{track}: segment {segment} got 200 and is not recorded"
-        for (track, segment), status in encoder.statuses.items()
-        if status == 200 and any((encoder.run, segment, index) not in tags[track] for index in range(6))
-    ]

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from .environment import HAS_RUN_NAMES, IS_CONTROL, get_time, log_event
+from .environment import ALLOWS_AMBIGUOUS_RUN, IS_CONTROL, get_time, log_event
 from .gateway import GatewayCluster
 from .published import format_segments, list_lost_segments, read_track
 from .recordings import fetch_cluster_recordings, list_recorded_tags
@@ -38,7 +38,7 @@ async def check_stream(
     text = format_segments(segments)
     log_event(f"{stream}: {text}")
     # Without run names, a request that either encoder can have sent is refused.
-    is_ambiguous = not HAS_RUN_NAMES and 409 in first.statuses.values()
+    is_ambiguous = ALLOWS_AMBIGUOUS_RUN and 409 in first.statuses.values()
     if is_ambiguous:
         tags = list_recorded_tags(fetch_cluster_recordings(cluster, "video", stream))
         if lost := list_lost_segments(first, "video", tags):
