@@ -44,6 +44,8 @@ struct RateController {
     lowered_at: Instant,
     acknowledged_bytes: u64,
     lost_bytes: u64,
+    /// The arrival of the latest acknowledgement, and the bytes of it that the round has counted.
+    latest_acknowledgement: (Instant, u64),
     duplicate_bytes: DuplicateBytes,
 }
 
@@ -62,6 +64,7 @@ impl RateController {
             lowered_at: now,
             acknowledged_bytes: 0,
             lost_bytes: 0,
+            latest_acknowledgement: (now, 0),
             duplicate_bytes,
         }
     }
@@ -70,6 +73,8 @@ impl RateController {
         if sent_at < self.lowered_at {
             return;
         }
+        let (time, earlier_bytes) = self.latest_acknowledgement;
+        self.latest_acknowledgement = (now, acknowledged + earlier_bytes * u64::from(time == now));
         self.acknowledged_bytes += acknowledged;
         self.lost_bytes += lost;
         let (duration, byte_count) = (
@@ -102,6 +107,13 @@ impl Controller for RateController {
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+        // Without lost bytes, the latest acknowledgement has reported a queue's ECN mark. It counts as lost.
+        if lost_bytes == 0 {
+            let marked_bytes =
+                std::mem::take(&mut self.latest_acknowledgement.1).min(self.acknowledged_bytes);
+            self.acknowledged_bytes -= marked_bytes;
+            return self.record_packets(sent, 0, marked_bytes, now);
+        }
         self.record_packets(sent, 0, lost_bytes, now);
         // Duplicates would add to a congestion, and a longer run of losses is an outage.
         if self.bytes_per_s >= INITIAL_BYTES_PER_S && lost_bytes <= MIN_WINDOW_BYTES {
@@ -152,6 +164,22 @@ mod tests {
     fn random_loss_does_not_lower_the_rate() {
         let rates = list_rates(1e6, f64::MAX, 0.1);
         assert!(rates.iter().all(|rate| *rate == INITIAL_BYTES_PER_S));
+    }
+
+    #[test]
+    fn only_frequent_ecn_marks_lower_the_rate() {
+        for (mark_interval, is_lowered) in [(2, true), (20, false)] {
+            let start = Instant::now();
+            let mut controller = RateController::new(DuplicateBytes::default(), start);
+            for index in 1..1000 {
+                let now = start + Duration::from_millis(index);
+                controller.record_packets(now, 2400, 0, now);
+                if index % mark_interval == 0 {
+                    controller.on_congestion_event(now, now, false, 0);
+                }
+            }
+            assert_eq!(controller.bytes_per_s < INITIAL_BYTES_PER_S, is_lowered);
+        }
     }
 
     #[test]
