@@ -86,6 +86,13 @@ impl VideoCodec {
         }
     }
 
+    pub fn has_slice(self, byte_stream: &[u8]) -> bool {
+        memmem::find_iter(byte_stream, START_CODE).any(|offset| {
+            self.classify_unit(&byte_stream[offset + START_CODE.len()..])
+                .is_slice()
+        })
+    }
+
     pub fn filter_units<'a>(self, units: &[&'a [u8]], kind: UnitType) -> Vec<&'a [u8]> {
         let units = units.iter().copied();
         Vec::from_iter(units.filter(|unit| self.classify_unit(unit) == kind))

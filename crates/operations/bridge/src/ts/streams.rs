@@ -15,6 +15,8 @@ const PES_PREFIX_BYTES: usize = 6;
 /// An adaptation field with only a program clock reference, which any packet of a frame can have.
 const CLOCK_FIELD_BYTES: usize = 8;
 const MAX_PES_BYTES: usize = 32 << 20;
+/// Exceeds the parameter sets and messages before a picture's first slice.
+const MAX_PICTURE_START_BYTES: usize = 64 << 10;
 
 /// The fields of a transport stream packet that has a payload.
 pub(super) struct Packet<'a> {
@@ -30,6 +32,8 @@ pub(super) struct ElementaryStream {
     parameter_sets: ParameterSets,
     /// The incomplete PES packet.
     pes: Option<Vec<u8>>,
+    /// The start of a picture, if that had no slice yet.
+    picture_start: Option<Frame>,
     continuity_counter: Option<u8>,
     previous_payload: Vec<u8>,
     /// Some multiplexers write a constant counter.
@@ -42,6 +46,7 @@ impl ElementaryStream {
             track: Arc::new(track),
             parameter_sets: ParameterSets::default(),
             pes: None,
+            picture_start: None,
             continuity_counter: None,
             previous_payload: Vec::new(),
             has_counted: false,
@@ -98,18 +103,51 @@ impl ElementaryStream {
 
     /// Takes the incomplete PES packet for complete, unless its length contradicts that.
     fn finish_pes(&mut self, events: &mut Vec<MediaEvent>) {
-        if let Some(pes) = self.pes.take() {
-            let frame = self.parse_pes(pes.into());
-            events.push(frame.map_or(MediaEvent::Loss(self.track.id), MediaEvent::Frame));
+        let Some(pes) = self.pes.take() else {
+            return;
+        };
+        match self.parse_pes(pes.into()) {
+            Some(frame) => events.extend(self.complete_frame(frame).map(MediaEvent::Frame)),
+            None => self.discard_pes(events),
         }
     }
 
     pub fn discard_pes(&mut self, events: &mut Vec<MediaEvent>) {
-        self.pes = None;
+        (self.pes, self.picture_start) = (None, None);
         events.push(MediaEvent::Loss(self.track.id));
     }
 
-    fn parse_pes(&mut self, mut pes: Bytes) -> Option<Frame> {
+    /// Classifies video. A PES packet without a slice is joined with the next, which need have no time.
+    fn complete_frame(&mut self, mut frame: Frame) -> Option<Frame> {
+        let Some(codec) = self.get_video_codec() else {
+            return Some(frame);
+        };
+        if let Some(start) = self.picture_start.take() {
+            let payload = [&start.payload[..], &frame.payload].concat().into();
+            let timed = if frame.decode_time.is_some() {
+                frame
+            } else {
+                start
+            };
+            frame = Frame { payload, ..timed };
+        }
+        if frame.decode_time.is_some()
+            && frame.payload.len() < MAX_PICTURE_START_BYTES
+            && !codec.has_slice(&frame.payload)
+        {
+            self.picture_start = Some(frame);
+            return None;
+        }
+        (frame.frame_type, frame.payload) = self.parameter_sets.inspect_frame(codec, frame.payload);
+        let format = self.parameter_sets.get_format(codec);
+        if format != self.track.format {
+            Arc::make_mut(&mut self.track).format = format;
+        }
+        frame.track = self.track.clone();
+        Some(frame)
+    }
+
+    fn parse_pes(&self, mut pes: Bytes) -> Option<Frame> {
         let &[0, 0, 1, _, _, _, _, flags, header_length] = pes.first_chunk()? else {
             return None;
         };
@@ -125,20 +163,12 @@ impl ElementaryStream {
         let presentation_time = read_time(0x80);
         let decode_time = read_time(0xc0).or(presentation_time);
         let difference = presentation_time.unwrap_or(0) - decode_time.unwrap_or(0);
-        let (mut frame_type, mut payload) = (FrameType::Key, pes.slice(header_end..));
-        if let Some(codec) = self.get_video_codec() {
-            (frame_type, payload) = self.parameter_sets.inspect_frame(codec, payload);
-            let format = self.parameter_sets.get_format(codec);
-            if format != self.track.format {
-                Arc::make_mut(&mut self.track).format = format;
-            }
-        }
         Some(Frame {
             track: self.track.clone(),
-            frame_type,
+            frame_type: FrameType::Key,
             decode_time,
             composition_offset: difference.rem_euclid(TIMESTAMP_MODULUS),
-            payload,
+            payload: pes.slice(header_end..),
         })
     }
 

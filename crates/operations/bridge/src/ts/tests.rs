@@ -216,3 +216,15 @@ fn audio_is_named_by_the_program_table_and_keeps_its_name() {
     let names = Vec::from_iter(frames.map(|frame| frame.track.name.clone()));
     assert_eq!(names, ["audio2", "audio3", "audio", "audio4"]);
 }
+
+#[test]
+fn key_frame_can_continue_in_a_packet_without_a_time() {
+    let (start, slice) = KEY_FRAME.split_at(KEY_FRAME.len() - 5);
+    let mut stream = write_stream(H264, &[start, slice]);
+    // The flags precede the header's length and its two timestamps.
+    let flags_index = stream.len() - slice.len() - 12;
+    stream[flags_index] = 0;
+    let frames = Vec::from_iter(read_frames(&stream).into_iter().flatten());
+    assert!(matches!(&frames[..], [frame]
+        if frame.frame_type == FrameType::Key && frame.decode_time.is_some() && frame.payload == KEY_FRAME));
+}
