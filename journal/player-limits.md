@@ -15,6 +15,10 @@ dash.js 5.3.0, and the entries with the same identifiers in [bugs/](bugs/) have 
 | V21 | Shaka | It loses lip sync if one track of a restarted encoder starts late. | `createSegments_` removes a jump of the dates for each track by itself, and the true jumps differ. | `shaka-recovery.js` |
 | TR2 | Shaka | After two changes of the encoder it can play half of each segment, or freeze. | A hole of under 1 s makes `getReferenceForMediaSequence_` miss every later segment. `createSegments_` then starts from the newest segment's correction, and subtracts a listed jump again. | `shaka-recovery.js` |
 | TR1 | Shaka | With steering on HLS, it can freeze at a restart that follows a change of provider. | `getInitSegmentReference_` creates a reference without a timescale, which `initSourceBuffer_` takes for the loaded one. | `shaka-recovery.js` |
+| PL12 | Shaka | It shows no subtitles at the live edge after an encoder's restart. | `createSegments_` gives parts no `discontinuitySequence`, and `TextEngine.setTimestampOffset` keeps the first offset of each number. Text without parts would wait for a whole video segment. | `shaka-recovery.js` |
+| KB36 | Shaka, dash.js | They report an event twice across a restart. | Shaka's `generateKey_` includes the times, which `parseEventStream_` cuts at the period's end. dash.js's `addInlineEvents` keeps the events by period. An announced event cannot know its period. | The recovery modules |
+| UC5 | hls.js, Shaka | They freeze if no rendition that they know remains. | Both read the multivariant playlist once. | The player page loads it again. |
+| UC6 | All three | They cannot join H.264 with open GOPs in Chromium. | Inferred: its software decoder fails at frames whose references precede the first key frame. | Closed GOPs |
 | T22, T24 | Shaka | At a switch between locked encoders it can raise error 1011, or repeat a part. | `handleStreamingError_` stops at a gap that nothing follows yet. The repetition is that of V22. | `shaka-recovery.js` |
 | T22 | dash.js | It can freeze for 5 s there. | `_jumpGap` waits through a hole in real time once the next period is buffered. | `dash-js-recovery.js` |
 | PL10 | Shaka | It skips 5 s of an HLS start-over from the stream's oldest segment. | `getSegmentAvailabilityStart` advances with the clock between reloads, and `reposition_` adds `safeSeekOffset`. No earlier segment exists that the playlist could list. | `shaka-recovery.js` |

@@ -16,6 +16,8 @@ const MAX_HOLE_DISTANCE_S = 3;
 const SEEK_TIMEOUT_MS = 4000;
 /** Browsers round a position to microseconds. */
 const SEEK_TOLERANCE_S = 0.001;
+/** The event streams of a manifest, in which each event has an identifier of its own. */
+const EVENT_SCHEMES = ["urn:scte:scte35:2014:xml+bin", "urn:livetier:event"];
 
 /**
  * Seeks across the holes between periods, restarts the decoder after a stall, and loads audio or video
@@ -68,10 +70,38 @@ export function addRecovery(player, video) {
   };
   video.addEventListener("waiting", recordWait, controller);
   video.addEventListener("playing", restartDecoder, controller);
+  const stopEventFilter = startEventsOnce(player);
   return () => {
     clearInterval(timer);
+    stopEventFilter();
     player.off("fragmentLoadingStarted", recordRequest);
     controller.abort();
+  };
+}
+
+/**
+ * dash.js keeps the events of each period, so it would start one twice that an encoder's restart has moved
+ * to the next. The later copy is marked as started. Returns a function that stops this.
+ * @param {any} player
+ */
+function startEventsOnce(player) {
+  /** @type {Map<string, string>} The period in which each event was received first. */
+  const periodIds = new Map();
+  const markCopy = (/** @type {any} */ { event }) => {
+    const { schemeIdUri, period } = event.eventStream;
+    const key = `${schemeIdUri} ${event.id}`;
+    if ((periodIds.get(key) ?? period.id) === period.id) return void periodIds.set(key, period.id);
+    event.triggeredStartEvent = true;
+    // After a rewind, dash.js receives the event again, and has no earlier copy.
+    periodIds.delete(key);
+  };
+  const clearEvents = () => periodIds.clear();
+  for (const scheme of EVENT_SCHEMES)
+    player.on(scheme, markCopy, null, { mode: "eventModeOnReceive" });
+  player.on("streamTeardownComplete", clearEvents);
+  return () => {
+    for (const scheme of EVENT_SCHEMES) player.off(scheme, markCopy, null);
+    player.off("streamTeardownComplete", clearEvents);
   };
 }
 

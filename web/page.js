@@ -11,6 +11,8 @@ const OFFLINE_INSTRUCTIONS =
   "in livetier.toml to that file, and restart the edge.";
 const RETRY_DELAY_MS = 2000;
 const REFRESH_INTERVAL_MS = 250;
+const LADDER_CHECK_INTERVAL_MS = 5000;
+const DEAD_TRACK_GAP_COUNT = 3;
 const REWIND_STEP_S = 30;
 /** This close to the live edge, hls.js loads parts. */
 const MAX_LIVE_SEEK_S = 3;
@@ -119,8 +121,15 @@ function startPlayback(HlsClass) {
     );
   });
   let timer = setInterval(() => showStatistics(hls), REFRESH_INTERVAL_MS);
+  // hls.js reads the multivariant playlist once, and a restarted encoder can have only other renditions.
+  const ladderTimer = setInterval(() => {
+    const fragments = hls.latestLevelDetails?.fragments.slice(-DEAD_TRACK_GAP_COUNT);
+    const isFrozen = isStalled && hls.latestLevelDetails?.live && !isTimeShifted();
+    if (isFrozen && fragments?.every(({ gap }) => gap)) restartPlayback();
+  }, LADDER_CHECK_INTERVAL_MS);
   const stopPlayback = () => {
     clearInterval(timer);
+    clearInterval(ladderTimer);
     player?.destroy();
     player = undefined;
   };

@@ -27,6 +27,10 @@ const PENALTY_MS = 10_000;
 const MAX_KEPT_JUMP_S = 1;
 /** How far the live edge may be ahead of the newest part, as it is after an encoder's pause. */
 const MAX_EDGE_LEAD_S = 2;
+/** Covers the listed parts of all loaded tracks many times. */
+const MAX_RECENT_PARTS = 2000;
+/** The event streams of a DASH manifest, in which each event has an identifier of its own. */
+const EVENT_SCHEMES = ["urn:scte:scte35:2014:xml+bin", "urn:livetier:event"];
 
 /**
  * Returns a function that stops the checks of the playback position.
@@ -35,11 +39,12 @@ const MAX_EDGE_LEAD_S = 2;
 export function addRecovery(player) {
   removePreloadHints(player);
   keepDateJumps(player);
-  separateInitSections(player);
+  separateRuns(player);
+  reportEventsOnce(player);
   addSteeringFallbacks(player);
   rotatePathways(player);
   resumeAfterGaps(player);
-  const timers = [alignLiveEdge(player), crossAudioGaps(player)];
+  const timers = [alignLiveEdge(player), crossAudioGaps(player), crossEmptyPeriods(player)];
   return () => timers.forEach(clearInterval);
 }
 
@@ -69,6 +74,11 @@ function readFirstMsn(text) {
   return patterns.reduce((sum, pattern) => sum + Number(pattern.exec(text)?.[1] ?? 0), 0);
 }
 
+/** @param {string} url That of a media playlist. */
+function findTrack(url) {
+  return /([^/]+)\/[^/]+\.m3u8/.exec(url)?.[1];
+}
+
 /**
  * Calls `rewriteUrls` before each attempt of a request, and uses the result as its URLs.
  * @param {any} player
@@ -93,8 +103,6 @@ function filterUrls(player, rewriteUrls) {
 function removePreloadHints(player) {
   /** @type {Map<string | undefined, string>} For each track that has an open segment. */
   const directives = new Map();
-  /** @param {string} url */
-  const findTrack = (url) => /([^/]+)\/[^/]+\.m3u8/.exec(url)?.[1];
   filterMediaPlaylists(player, (text, url) => {
     const pieces = text.split("#EXTINF:");
     const msn = readFirstMsn(text) + pieces.length - 1;
@@ -149,25 +157,66 @@ function keepDateJumps(player) {
  * Once the order of the pathways has changed, Shaka no longer knows the timescale of the initialization
  * section that it has loaded. It then misplaces a later run with the same section. So each run's section
  * gets a URL fragment of its own.
+ *
+ * Shaka also keeps one time offset of the subtitles for each discontinuity sequence number, but gives
+ * parts none, and miscounts those of deltas. So each requested file gets its run's first number as that.
  * @param {any} player
  */
-function separateInitSections(player) {
+function separateRuns(player) {
   /** @type {Set<number>} A delta does not say which discontinuities it skips. */
   const firstMsns = new Set();
-  filterMediaPlaylists(player, (text) => {
+  /** @type {Map<string, number>} The segment of each recent part, by its track and file name. */
+  const partMsns = new Map();
+  /** @param {number} msn */
+  const findFirstMsn = (msn) => Math.max(0, ...[...firstMsns].filter((first) => first <= msn));
+  const tagPattern = /^#(?:EXTINF:|EXT-X-PART:.*|EXT-X-MAP:.*\n|EXT-X-DISCONTINUITY\n)/gm;
+  filterMediaPlaylists(player, (text, url) => {
     let [msn, mapTag] = [readFirstMsn(text), ""];
-    return text.replace(/^#(?:EXTINF:|EXT-X-MAP:.*\n|EXT-X-DISCONTINUITY\n)/gm, (tag) => {
+    return text.replace(tagPattern, (tag) => {
       if (tag === "#EXTINF:") {
         msn++;
+        return tag;
+      }
+      if (tag.startsWith("#EXT-X-PART:")) {
+        partMsns.set(`${findTrack(url)}/${/URI="([^"]*)/.exec(tag)?.[1]}`, msn);
+        if (partMsns.size > MAX_RECENT_PARTS) partMsns.delete(partMsns.keys().next().value ?? "");
         return tag;
       }
       const isMap = tag.startsWith("#EXT-X-MAP:");
       if (isMap) mapTag = tag;
       else firstMsns.add(msn);
-      const firstMsn = Math.max(0, ...[...firstMsns].filter((first) => first <= msn));
-      return (isMap ? "" : tag) + mapTag.replace(/"\n$/, `#${firstMsn}"\n`);
+      return (isMap ? "" : tag) + mapTag.replace(/"\n$/, `#${findFirstMsn(msn)}"\n`);
     });
   });
+  /** @type {(type: number, request: { uris: string[] }, context?: any) => void} */
+  const numberReference = (_type, { uris }, context) => {
+    if (!context?.segment || player.getManifestType() !== "HLS") return;
+    const path = /[^/]+\/[^/]+$/.exec(uris[0]?.split("?")[0] ?? "")?.[0] ?? "";
+    const msn = partMsns.get(path) ?? Number(/s(\d+)\.(?:m4s|vtt)$/.exec(path)?.[1]);
+    if (!Number.isNaN(msn)) context.segment.discontinuitySequence = findFirstMsn(msn);
+  };
+  player.getNetworkingEngine().registerRequestFilter(numberReference);
+}
+
+/**
+ * Shaka takes a DASH event for a new one when an encoder's restart cuts it at the end of its period, or
+ * moves it to the next. Of such versions, only the first that is added, entered or left is reported.
+ * @param {any} player
+ */
+function reportEventsOnce(player) {
+  /** @type {Map<string, string>} The times of the reported version, by event type and identifier. */
+  const versions = new Map();
+  player.addEventListener("unloading", () => versions.clear());
+  const dispatchEvent = player.dispatchEvent.bind(player);
+  player.dispatchEvent = (/** @type {{ type: string, detail?: any }} */ event) => {
+    if (!EVENT_SCHEMES.includes(event.detail?.schemeIdUri) || player.getManifestType() === "HLS")
+      return dispatchEvent(event);
+    const { schemeIdUri, id, startTime, endTime } = event.detail;
+    const key = `${event.type.replace(/exit$/, "enter")} ${schemeIdUri} ${id}`;
+    const version = `${startTime} ${endTime}`;
+    if (!versions.has(key)) versions.set(key, version);
+    return versions.get(key) === version && dispatchEvent(event);
+  };
 }
 
 /**
@@ -328,6 +377,30 @@ function crossAudioGaps(player) {
       target > Math.max(time, gapStart + MAX_JUMPED_GAP_S)
     )
       element.currentTime = target;
+    position = element.currentTime;
+  }, CHECK_INTERVAL_MS);
+}
+
+/**
+ * Shaka reports no gap for a DASH period that lacks the audio or the video, and stalls before one that
+ * outlasts `bufferingGoal`. It has then loaded the missing kind after that period, so this seeks there.
+ * Returns the timer of the checks.
+ * @param {any} player
+ */
+function crossEmptyPeriods(player) {
+  let position = Number.NaN;
+  return setInterval(() => {
+    /** @type {HTMLMediaElement | null} */
+    const element = player.getMediaElement();
+    if (!element || element.paused || player.getManifestType() !== "DASH") return;
+    const time = element.currentTime;
+    /** @type {Record<"audio" | "video", { start: number, end: number }[]>} */
+    const { audio, video } = player.getBufferedInfo();
+    for (const ranges of time === position && !element.seeking ? [audio, video] : []) {
+      const index = ranges.findIndex(({ end }) => Math.abs(end - time) < GAP_TOLERANCE_S);
+      const target = index < 0 ? 0 : (ranges[index + 1]?.start ?? 0);
+      if (target > time + MAX_JUMPED_GAP_S) element.currentTime = target;
+    }
     position = element.currentTime;
   }, CHECK_INTERVAL_MS);
 }

@@ -29,7 +29,9 @@ test("dash.js repeats a seek that fell short, and reloads if it then requests no
     const stop = addDashRecovery(
       {
         updateSettings() {},
-        on: (_name: string, listener: typeof reportRequest) => (reportRequest = listener),
+        on(name: string, listener: typeof reportRequest) {
+          if (name === "fragmentLoadingStarted") reportRequest = listener;
+        },
         off() {},
         isReady: () => true,
         getActiveStream() {},
@@ -64,14 +66,15 @@ const PLAYLIST_URL = `${STREAM_URLS[0]}0123456789abcdef/v0/live.m3u8`;
 /** Adds the recovery to a scripted Shaka that has `methods`. */
 function createShaka(methods: object = {}) {
   const responseFilters: ((type: number, response: object) => void)[] = [];
-  const requestFilters: ((type: number, request: object) => Promise<void>)[] = [];
+  const requestFilters: ((type: number, request: object, context?: object) => Promise<void>)[] = [];
   const engine = {
     registerResponseFilter: responseFilters.push.bind(responseFilters),
     registerRequestFilter: requestFilters.push.bind(requestFilters),
   };
   const events = new EventTarget();
   mock.timers.enable({ apis: ["setInterval", "Date"] });
-  addRecovery({
+  const player = {
+    dispatchEvent: events.dispatchEvent.bind(events),
     getNetworkingEngine: () => engine,
     addEventListener: events.addEventListener.bind(events),
     configure() {},
@@ -79,10 +82,19 @@ function createShaka(methods: object = {}) {
     getMediaElement() {},
     isLive: () => true,
     ...methods,
-  });
+  };
+  addRecovery(player);
   return {
+    events,
+    /** Returns the discontinuity sequence number that the reference of `url` gets. */
+    async numberReference(url: string) {
+      const segment = { discontinuitySequence: -1 };
+      for (const filter of requestFilters)
+        await filter(1, { uris: [url], attempt: 0 }, { segment });
+      return segment.discontinuitySequence;
+    },
     dispatchEvent: (name: string, detail = {}) =>
-      events.dispatchEvent(new CustomEvent(name, { detail })),
+      player.dispatchEvent(new CustomEvent(name, { detail })),
     filterResponse(text: string, uri = PLAYLIST_URL) {
       const response = { uri, data: new TextEncoder().encode(text).buffer };
       for (const filter of responseFilters) filter(0, response);
@@ -221,4 +233,66 @@ test("Shaka crosses an audio gap that it has reported before its position reache
   expect([retryStreaming.mock.callCount(), error.severity]).toEqual([1, 1]);
   buffered.video = [{ start: 34, end: 44 }];
   expect([35, 37.9].map(stallAt)).toEqual([35, 37.9]);
+});
+
+test("Shaka's parts and segments get the number of their run, also in a delta", async () => {
+  const shaka = createShaka({ getManifestType: () => "HLS" });
+  const formatPart = (index: number) => `#EXT-X-PART:DURATION=0.333,URI="p${index}.vtt"`;
+  shaka.filterResponse(formatPlaylist(formatPart(1), SEGMENT, "#EXT-X-DISCONTINUITY", SEGMENT));
+  shaka.filterResponse(formatPlaylist("#EXT-X-SKIP:SKIPPED-SEGMENTS=2", formatPart(9)));
+  const urls = ["p1.vtt", "p9.vtt", "s7.vtt", "s9.vtt"].map(
+    (name) => new URL(name, PLAYLIST_URL).href,
+  );
+  expect(await Promise.all(urls.map(shaka.numberReference))).toEqual([0, 8, 0, 8]);
+});
+
+test("Shaka reports one version of an event, again after a rewind", () => {
+  const [shaka, endTimes] = [createShaka(), [] as number[]];
+  shaka.events.addEventListener("scte35enter", (event) =>
+    endTimes.push((event as CustomEvent).detail.endTime),
+  );
+  const schemeIdUri = "urn:scte:scte35:2014:xml+bin";
+  for (const [id, endTime] of [
+    [1, 30],
+    [1, 12],
+    [2, 40],
+    [1, 30],
+  ])
+    shaka.dispatchEvent("scte35enter", { schemeIdUri, id, startTime: 10, endTime });
+  expect(endTimes).toEqual([30, 40, 30]);
+});
+
+test("dash.js does not start the copy of an event in a later period", () => {
+  const listeners = new Map<string, (data: object) => void>();
+  const player = { updateSettings() {}, on: listeners.set.bind(listeners), off() {} };
+  const stop = addDashRecovery(player, new EventTarget() as HTMLVideoElement);
+  const schemeIdUri = "urn:livetier:event";
+  const flags = ["first", "second", "second"].map((id) => {
+    const event = {
+      id: 1,
+      eventStream: { schemeIdUri, period: { id } },
+      triggeredStartEvent: false,
+    };
+    listeners.get(schemeIdUri)?.({ event });
+    return event.triggeredStartEvent;
+  });
+  stop();
+  expect(flags).toEqual([false, true, false]);
+});
+
+test("Shaka seeks across a period without audio once it has stalled there", () => {
+  const element = { currentTime: 5, paused: false };
+  const audio = [
+    { start: 0, end: 8 },
+    { start: 24, end: 26 },
+  ];
+  createShaka({
+    getMediaElement: () => element,
+    getBufferedInfo: () => ({ audio, video: [{ start: 0, end: 18 }] }),
+  });
+  mock.timers.tick(2000);
+  expect(element.currentTime).toBe(5);
+  element.currentTime = 7.9;
+  mock.timers.tick(2000);
+  expect(element.currentTime).toBe(24);
 });

@@ -100,6 +100,9 @@ impl StreamListing {
             return None;
         }
         let mut first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
+        if self.awaits_substitute_history(track, first_msn) {
+            return None;
+        }
         let mut end_msn = boundaries.window.end;
         if let Span::Clip(clip) = request.span {
             first_msn = self.find_clip_msns(track, clip).start;
@@ -205,6 +208,25 @@ impl StreamListing {
             first_msn_with_parts: self.find_first_msn_with_parts(track),
             window,
         }
+    }
+
+    /// Whether a substitute from segment `first_msn` of `track` on may have expired, and this edge cannot
+    /// tell yet. Its own track's window is ahead by about as much as that track's end.
+    #[inline]
+    fn awaits_substitute_history(&self, track: TrackId, first_msn: u64) -> bool {
+        let listing = &self.tracks[usize::from(track)];
+        let window = &self.get_boundaries(track).window;
+        let is_awaited = |other: TrackId| {
+            let lead_count = (self.get_boundaries(other).window.end).saturating_sub(window.end);
+            (first_msn..window.end.min(window.start + lead_count + 2)).any(|msn| {
+                let substitute = listing.get_entry(msn).and_then(|entry| entry.substitute);
+                substitute.is_some_and(|substitute| substitute.track == other)
+                    && self.is_segment_loading(other, msn)
+            })
+        };
+        !listing.is_missing_history
+            && self.is_missing_history()
+            && self.definition.track_ids().any(is_awaited)
     }
 
     /// Returns the segment of `window` after the last one whose substitute has left its own track's

@@ -1,14 +1,44 @@
 //! The substitutes that a clip's playlist names if the clip begins before its track. Players would
 //! wait for that track, or skip to its first media. See `journal/bugs/clip-before-added-track.md`.
 
-use livetier_timeline::{Substitute, TrackId};
+use livetier_timeline::{DEAD_TRACK_GAP_COUNT, Substitute, TrackId};
 
-use crate::{Span, StreamListing};
+use crate::{Clip, ClipEnd, Span, StreamListing};
 
 /// A track that trails further has stopped, and its writer has declared no gaps.
 const MAX_TRAILING_SEGMENTS: u64 = 16;
 
 impl StreamListing {
+    /// Returns a clip in place of `span`, if the stream has ended and a track was added after the start
+    /// of `span`. The result does not depend on how much history is loaded.
+    pub fn select_replay_span(&self, span: Span) -> Span {
+        let first_msn = span.get_start_msn();
+        let is_added = |track: TrackId| {
+            let mut runs = self.tracks[usize::from(track)]
+                .iter_runs_from(first_msn)
+                .peekable();
+            let start_msn = runs.peek().map_or(0, |(start, _)| start.msn.max(first_msn));
+            runs.find(|(start, _)| start.init.is_some())
+                .is_some_and(|(start, _)| {
+                    start.msn >= start_msn + DEAD_TRACK_GAP_COUNT
+                        && self
+                            .find_leading_substitute(track, start.msn - DEAD_TRACK_GAP_COUNT)
+                            .is_some()
+                })
+        };
+        match span {
+            Span::From(_) | Span::Dvr
+                if self.ended && self.definition.media_track_ids().any(is_added) =>
+            {
+                Span::Clip(Clip {
+                    first_msn,
+                    end: ClipEnd::Open,
+                })
+            }
+            _ => span,
+        }
+    }
+
     /// Returns the first segment in which `track` has media, or else its next one, if `span` is a clip that
     /// begins before the track did. Returns 0 otherwise.
     pub(crate) fn find_leading_end_msn(&self, track: TrackId, span: Span) -> u64 {

@@ -202,3 +202,45 @@ fn clips_of_an_added_track_share_the_text_of_their_substitutes() {
     let counts = ["#EXT-X-GAP", "../v0/s", "#EXT-X-MAP"].map(|tag| text.matches(tag).count());
     assert_eq!(counts, [0, 1985, 2]);
 }
+
+#[test]
+fn replay_with_an_added_track_has_the_playlists_of_a_clip() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 5);
+    fixture.add_track("v1");
+    fixture.publish_segments(&["v0", "a0", "v1"], 5);
+    assert_eq!(
+        fixture.extend_listing(0).select_replay_span(Span::Dvr),
+        Span::Dvr
+    );
+    fixture.end_stream();
+    let listing = fixture.extend_listing(0);
+    assert_eq!(listing.select_replay_span(Span::From(106)), Span::From(106));
+    let clip = Clip::parse(b"clip-0").unwrap();
+    assert_eq!(listing.select_replay_span(Span::Dvr), Span::Clip(clip));
+    let text = String::from_utf8(render_added_track(&listing, "clip-0").unwrap().concat()).unwrap();
+    assert_eq!(text.matches("../v0/s").count(), 5, "{text}");
+}
+
+#[test]
+fn playlist_waits_for_the_history_of_its_first_substitutes() {
+    let mut fixture = Fixture::new(&TRACKS, 200);
+    fixture.publish_segments(&TRACKS, 2);
+    publish_without(&mut fixture, &["a0"], 110);
+    for track in &TRACKS[1..] {
+        fixture.publish_parts(track, 4);
+    }
+    let warm = fixture.extend_listing(0);
+    let tail = fixture.sequencer.timeline().to_tail();
+    let mut tracks = fixture
+        .create_listing(tail.streams().next().unwrap())
+        .tracks;
+    tracks[0] = warm.tracks[0].clone();
+    let cold = StreamListing::new(fixture.stream(), tracks);
+    assert_eq!(render_playlist(&cold, Span::Dvr, false), None);
+    let span = cold.select_live_span();
+    assert_eq!(
+        render_playlist(&cold, span, false).unwrap(),
+        render_playlist(&warm, span, false).unwrap()
+    );
+}

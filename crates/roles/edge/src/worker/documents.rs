@@ -109,6 +109,7 @@ impl DocumentRequest<'_> {
                     (None, Entry::Live) => self.stream.select_live_span(),
                     (None, Entry::Dvr) => Span::Dvr,
                 };
+                let span = self.stream.select_replay_span(span);
                 let delivery =
                     self.select_delivery(self.assign_pathways().as_ref(), create_context(span));
                 let text = render_multivariant_playlist(self.stream, span, &delivery);
