@@ -88,8 +88,15 @@ fn format_av1(mut config: &[u8]) -> Result<String> {
     Ok(format!("av01.{profile}.{level:02}{tier}.{bit_depth:02}"))
 }
 
-/// Returns the object type indication in `esds`, and the configuration if it is MPEG-4 audio.
 fn parse_audio_config(children: &[u8]) -> Result<(u8, Option<AudioConfig>)> {
+    let (object_type_indication, bytes) = find_audio_config(children)?;
+    let config =
+        bytes.map(|bytes| AudioConfig::parse(bytes).ok_or(CmafError::EmptyCodecConfiguration));
+    Ok((object_type_indication, config.transpose()?))
+}
+
+/// Returns the object type indication in `esds`, and the configuration if it is MPEG-4 audio.
+pub(crate) fn find_audio_config(children: &[u8]) -> Result<(u8, Option<&[u8]>)> {
     let stream = enter_descriptor(skip_bytes(find_box(children, "esds")?, 4)?, 3)?;
     // CMAF forbids the optional fields of the ES_Descriptor.
     let mut decoder = enter_descriptor(skip_bytes(stream, 3)?, 4)?;
@@ -98,7 +105,6 @@ fn parse_audio_config(children: &[u8]) -> Result<(u8, Option<AudioConfig>)> {
         return Ok((object_type_indication, None));
     }
     let config = enter_descriptor(skip_bytes(decoder, 12)?, 5)?;
-    let config = AudioConfig::parse(config).ok_or(CmafError::EmptyCodecConfiguration)?;
     Ok((MPEG4_AUDIO, Some(config)))
 }
 

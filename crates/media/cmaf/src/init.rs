@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use crate::{
-    CmafError, Encryption, Result,
+    CmafError, Encryption, Result, SilentFrame,
     bitstream::Bitstream,
     boxes::{filter_boxes, find_box, find_full_box, iterate_boxes, skip_bytes},
     codecs,
@@ -40,6 +40,8 @@ pub struct InitSection {
     pub roles: Vec<String>,
     pub encryption: Option<Arc<Encryption>>,
     pub(crate) bitstream: Bitstream,
+    /// `None` for an encrypted track, and for a codec without a known one.
+    pub(crate) silent_frame: Option<SilentFrame>,
     pub(crate) sample_defaults: SampleDefaults,
 }
 
@@ -115,6 +117,8 @@ impl InitSection {
             bytes: Bytes::copy_from_slice(bytes),
             format,
             bitstream: Bitstream::from_sample_entry(&kind, children, &codecs),
+            silent_frame: SilentFrame::from_sample_entry(&kind, children)
+                .filter(|_| encryption.is_none()),
             codecs,
             timescale,
             language,

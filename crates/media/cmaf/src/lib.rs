@@ -17,6 +17,7 @@ mod random_access;
 mod reader;
 mod sample_encryption;
 mod scte35;
+mod silence;
 mod splitter;
 mod text;
 mod writer;
@@ -32,6 +33,7 @@ pub use random_access::has_leading_pictures;
 pub use reader::{FragmentReader, MAX_OVERLAP_US};
 pub use sample_encryption::FragmentKey;
 pub use scte35::{Splice, SpliceError};
+pub use silence::SilentFrame;
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
 pub use text::{
     CueBox, TextSample, is_text_section, read_cue_boxes, write_cue_boxes, write_imsc_section,

@@ -10,6 +10,7 @@ use crate::{
     fragment::{MAX_DURATION_US, starts_segment},
     movie_fragment::MovieFragment,
     random_access::correct_flags,
+    silence::DropoutFiller,
     writer::write_fragment,
 };
 
@@ -20,7 +21,7 @@ use crate::{
 const MIN_VIDEO_HOLE_US: i64 = 2_000_000;
 /// A player ignores the duration of an audio frame, and plays the next one that much too early. The
 /// longest real frames have 128 ms.
-const MIN_AUDIO_HOLE_US: i64 = 130_000;
+pub(crate) const MIN_AUDIO_HOLE_US: i64 = 130_000;
 /// A shorter audio frame has the timestamp of a burst, and the long one after it makes up for that.
 const MIN_AUDIO_FRAME_US: i64 = 10_000;
 const MIN_BURST_HOLE_US: i64 = 1_000_000;
@@ -43,6 +44,7 @@ pub struct FragmentReader {
     newest_ticks: Option<(i64, i64)>,
     /// The declared time and the data of the first sample of each recent fragment.
     recent_samples: VecDeque<(i64, Bytes)>,
+    dropout_filler: DropoutFiller,
     /// The earliest presentation time of the latest fragment that was marked as the first of a segment.
     segment_start_ticks: Option<i64>,
 }
@@ -71,7 +73,8 @@ impl FragmentReader {
     /// - starts at a negative decode time
     /// - overlaps the end of the previous fragment by whole samples, but by less than 1 s
     /// - has a sample that lasts under 1 µs
-    /// - has a sample that spans a hole, which then lies between two fragments
+    /// - has a sample that spans a hole, which then lies between two fragments, and before a key frame
+    /// - has a shorter dropout of AAC or Opus, which then has silent frames
     /// - has an `emsg` box of version 0, which counts from the encoder's segment if that is marked, and
     ///   else from this fragment
     ///
@@ -85,11 +88,13 @@ impl FragmentReader {
         }
 
         let mut samples = parsed.samples.clone();
-        self.shorten_samples_at_holes(&mut samples, init);
-        self.remove_overlap(&mut samples, init)?;
         if init.is_video() {
             samples.iter_mut().for_each(correct_flags);
         }
+        self.shorten_samples_at_holes(&mut samples, init);
+        self.dropout_filler.fill_dropouts(&mut samples, init);
+        self.remove_overlap(&mut samples, init)?;
+
         let times = (samples.iter())
             .map(|sample| sample.decode_time + i64::from(sample.composition_offset));
         let start_ticks = times.min();
@@ -154,6 +159,9 @@ impl FragmentReader {
     fn shorten_samples_at_holes(&mut self, samples: &mut [Sample], init: &InitSection) {
         for index in 0..samples.len() {
             let next_duration = samples.get(index + 1).map(|next| next.duration);
+            let is_next_independent = samples
+                .get(index + 1)
+                .is_some_and(|next| next.is_independent);
             let regular_duration =
                 (self.regular_duration.or(next_duration)).filter(|&duration| duration > 0);
             let sample = &mut samples[index];
@@ -167,8 +175,14 @@ impl FragmentReader {
                 duration_us > min_hole_us && sample.duration / MIN_HOLE_RATIO > regular
             });
             if spans_hole {
-                sample.duration =
+                let duration =
                     regular_duration.unwrap_or(init.timescale.div_ceil(DEFAULT_FRAME_RATE));
+                let hole_ticks = i64::from(sample.duration) - i64::from(duration);
+                sample.duration = duration;
+                // The frames after the hole need this one. ffmpeg has moved it from there, if it starts a segment.
+                if init.is_video() && sample.is_independent && !is_next_independent {
+                    sample.decode_time += hole_ticks.max(0);
+                }
             }
             self.regular_duration = Some(sample.duration);
         }

@@ -330,6 +330,22 @@ fn lengthened_sample_becomes_a_hole_unless_all_are_long() {
 }
 
 #[test]
+fn key_frame_that_spans_a_hole_stays_with_the_frames_that_need_it() {
+    let init = parse_init(H264);
+    let frame_ticks = init.timescale / 30;
+    for (flags, expected) in [(SYNC, 120 * frame_ticks), (NON_SYNC, 0)] {
+        let mut traf = TrackFragment::new(Some(0), &[121 * frame_ticks]);
+        traf.runs[0][0].1 = flags;
+        let reader = &mut FragmentReader::with_sample_duration(frame_ticks);
+        let fragment = read_fragments(reader, &[traf], &init).unwrap().remove(0);
+        assert_eq!(
+            (fragment.start_ticks, fragment.duration_ticks),
+            (expected.into(), frame_ticks.into())
+        );
+    }
+}
+
+#[test]
 fn coded_frames_decide_independence_whatever_the_flags_say() {
     for (file, expected) in [
         (H264, &[0, 10, 20][..]),
@@ -435,4 +451,78 @@ fn type_box_of_a_chunk_starts_no_segment() {
     };
     let brands: [&[u8]; 5] = [b"msdh", b"cmfs", b"cmflcmffcmfs", b"cmfl", b"cmffcmfl"];
     assert_eq!(brands.map(starts_segment), [true, true, true, false, false]);
+}
+
+/// Reads audio whose frames start at `times`, in requests of 96 frames. With `is_lengthened`, each frame
+/// lasts until the next. Returns the time of each of those frames, and the time at which a browser plays it.
+fn play_audio(times: &[i64], fragment_frames: usize, is_lengthened: bool) -> Vec<(i64, i64)> {
+    let (init, mut frames, mut played_ticks) = (parse_init(AUDIO), Vec::new(), times[0]);
+    let spans = Vec::from_iter(
+        times
+            .array_windows()
+            .map(|&[start, next]| match is_lengthened {
+                true => (start, (next - start) as u32),
+                false => (start, 1024),
+            }),
+    );
+    for request in spans.chunks(96) {
+        let mut reader = FragmentReader::default();
+        let contiguous = request.chunk_by(|span, next| span.0 + i64::from(span.1) == next.0);
+        for spans in contiguous.flat_map(|spans| spans.chunks(fragment_frames)) {
+            let durations = Vec::from_iter(spans.iter().map(|span| span.1));
+            let bytes = build_fragment(&[TrackFragment::new(Some(spans[0].0), &durations)]);
+            let fragments = reader.read_fragments(bytes, &init).unwrap();
+            for sample in fragments.iter().flat_map(|fragment| &fragment.samples) {
+                if sample.data.starts_with(b"Some") {
+                    frames.push((sample.decode_time, played_ticks));
+                }
+                played_ticks += 1024;
+            }
+        }
+    }
+    assert!(
+        frames
+            .iter()
+            .map(|frame| frame.0)
+            .eq(spans.iter().map(|span| span.0))
+    );
+    frames
+}
+
+#[test]
+fn short_audio_dropouts_are_filled_so_that_the_sound_keeps_its_time() {
+    for (missing_ticks, fragment_frames, is_lengthened) in [
+        (300, 16, true),
+        (1024, 16, true),
+        (1500, 1, true),
+        (4800, 16, true),
+        (700, 16, false),
+        (3000, 1, false),
+    ] {
+        let times = Vec::from_iter(
+            (0..4000).map(|index| 777 + index * 1024 + (index + 6) / 48 * missing_ticks),
+        );
+        for (time, played) in play_audio(&times, fragment_frames, is_lengthened) {
+            assert!(
+                (time - played).abs() <= 1024,
+                "{missing_ticks}: {time} is played at {played}"
+            );
+        }
+    }
+}
+
+#[test]
+fn complete_audio_with_jitter_gets_no_silence() {
+    let mut state = 1_i64;
+    let times = Vec::from_iter((0..20_000).map(|index| {
+        state = state * 48_271 % 2_147_483_647;
+        index * 1024 + state % 960
+    }));
+    for fragment_frames in [1, 16] {
+        let frames = play_audio(&times, fragment_frames, true);
+        assert_eq!(
+            frames.last().unwrap().1,
+            times[0] + 1024 * (frames.len() as i64 - 1)
+        );
+    }
 }
