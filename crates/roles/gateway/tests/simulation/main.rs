@@ -229,7 +229,7 @@ fn creation_does_not_wait_for_a_run_without_a_whole_segment() {
 
 #[test]
 fn media_that_is_about_to_arrive_is_awaited() {
-    assert_named_seeds_pass(&[4_000_000_961, 4_000_019_888, 4_000_025_567]);
+    assert_named_seeds_pass(&[4_000_000_961, 4_000_019_888, 4_000_025_567, 5_300_006_470]);
 }
 
 #[test]

@@ -132,7 +132,8 @@ impl Planner<'_> {
     /// Whether another gateway of the run may still deliver what is missing before `part`.
     fn awaits_copy(&self, source: &Source, part: &SourcePart) -> bool {
         let is_forwarding = source.gateways.len() > 1
-            && self.inputs.get_watermark_us(source) < part.arrived_at_us + GAP_DELAY_US;
+            && (self.inputs.get_watermark_us(source) < part.arrived_at_us
+                || !(self.inputs).has_waited(source, part.arrived_at_us, GAP_DELAY_US));
         // After a recovery, the log may not know yet which gateways have the run.
         let reports = self.inputs.entry.gateways.values();
         let is_returning = self.inputs.is_reconnecting()
