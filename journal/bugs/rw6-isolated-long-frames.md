@@ -7,7 +7,13 @@
 **Fix.** It also rises once several of the last 64 segments are short by over 1 s together. Later long frames are then listed whole.
 The test is `part_target_rises_only_if_long_frames_recur`.
 
-**What remains.** The first two such segments stay short, so `long_frame_shortens_video_playlist.py`, which allows 1 s, still fails. Their dates are right.
+**The first two** such segments still stayed short. The origins already let later parts of a segment list what an earlier one could not, but those parts were full.
+The gateway now cuts them shorter, down to one frame each, until the segment has its true duration. The tests are `frames_after_a_long_one_list_its_duration` and
+`long_frame_shortens_video_playlist.py`.
+
+**Cost.** Those few parts are listed longer than their media.
+
+**What remains.** A long frame with too few others after it in its segment still leaves that short, until the part target has risen. Its date is right.
 
 | Option | Why not |
 |---|---|

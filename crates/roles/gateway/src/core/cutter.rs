@@ -26,6 +26,8 @@ const MIN_LONG_FRAME_RATIO: i64 = 2;
 const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
 const ROUNDING_TOLERANCE_US: i64 = 2000;
+/// After a part that exceeds the part target by more, the next ones are cut shorter.
+const MAX_UNLISTED_US: i64 = 200_000;
 
 /// What the origins have said about the durations of parts and segments.
 #[derive(Clone, Copy, Default)]
@@ -47,17 +49,27 @@ pub(crate) struct Part {
     key_frame_us: Option<i64>,
 }
 
+/// How much of a video segment a playlist lacks, because no part may be listed above the part target.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Listing {
+    end_us: i64,
+    unlisted_us: i64,
+}
+
 pub(crate) struct Cutter {
     grid: Grid,
     open_part: Option<Part>,
+    listing: Listing,
     pub parts: Vec<Part>,
 }
 
 impl Cutter {
-    pub fn new(grid: Grid) -> Self {
+    /// `listing` is that after the track's previous part.
+    pub fn new(grid: Grid, listing: Listing) -> Self {
         Self {
             grid,
             open_part: None,
+            listing,
             parts: Vec::new(),
         }
     }
@@ -93,7 +105,27 @@ impl Cutter {
 
     /// Finishes the part that waits for further samples, if there is one.
     pub fn finish_part(&mut self) {
-        self.parts.extend(self.open_part.take());
+        if let Some(part) = self.open_part.take() {
+            self.listing = self.listing.add_part(&part, self.grid);
+            self.parts.push(part);
+        }
+    }
+
+    /// Returns the time that a part with the first sample `index` of `media`, or else the open one, lists for
+    /// earlier parts. It must be that much shorter.
+    fn get_unlisted_us(&self, media: &Media, index: usize) -> i64 {
+        match &self.open_part {
+            Some(part) => (self.listing).get_unlisted_us(
+                part.get_start_us(),
+                part.pieces[0].independent,
+                self.grid,
+            ),
+            None => (self.listing).get_unlisted_us(
+                media.get_time_us(index),
+                media.is_key_frame(index),
+                self.grid,
+            ),
+        }
     }
 
     fn must_start_part(&self, info: &FragmentInfo, media: &Media, index: usize) -> bool {
@@ -146,6 +178,12 @@ impl Cutter {
             Some(part) => (part.get_start_us(), self.grid.get_join_limit_us()),
             None => (media.get_time_us(index), self.grid.get_part_limit_us()),
         };
+        let unlisted_us = self.get_unlisted_us(media, index);
+        if unlisted_us > 0 && info.part_end_us.is_none() {
+            let end_us = start_us + limit_us - unlisted_us;
+            let min_end = index + usize::from(self.open_part.is_none());
+            return (media.find_sample(end_us + 1).saturating_sub(1)).clamp(min_end, end);
+        }
         let fits = |end_index: &usize| media.get_time_us(*end_index) - start_us <= limit_us;
         if info.part_end_us.is_some() || fits(&end) {
             return end;
@@ -262,6 +300,36 @@ impl Grid {
     fn find_boundary(&self, time_us: i64) -> Option<i64> {
         let duration_us = i64::from(self.limits?.segment_duration_us).max(1);
         Some(time_us + duration_us - (time_us - self.boundary_us?).rem_euclid(duration_us))
+    }
+}
+
+impl Listing {
+    /// Returns the listing after the next `part`.
+    pub fn add_part(self, part: &Part, grid: Grid) -> Self {
+        let earlier_us =
+            self.get_unlisted_us(part.get_start_us(), part.pieces[0].independent, grid);
+        let excess_us =
+            (earlier_us + part.get_duration_us()).saturating_sub(grid.get_part_limit_us());
+        Self {
+            end_us: part.get_end_us(),
+            unlisted_us: match part.init.is_video()
+                && (earlier_us > 0 || excess_us > MAX_UNLISTED_US)
+            {
+                true => excess_us.max(0),
+                false => 0,
+            },
+        }
+    }
+
+    /// Returns the unlisted time before a part at `start_us`, which is 0 unless that continues the segment.
+    fn get_unlisted_us(self, start_us: i64, is_key_frame: bool, grid: Grid) -> i64 {
+        let starts_segment = is_key_frame
+            && (grid.find_boundary(start_us - MAX_BOUNDARY_DISTANCE_US))
+                .is_none_or(|boundary_us| boundary_us <= start_us + MAX_BOUNDARY_DISTANCE_US);
+        match start_us == self.end_us && !starts_segment {
+            true => self.unlisted_us,
+            false => 0,
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use livetier_sequencer::sources::{Fingerprint, TrackAppend, TrackStatus};
 use livetier_timeline::{InitId, MAX_PART_BYTES};
 
 use super::{
-    cutter::{Cutter, Grid, Part, TARGET_MARGIN_US},
+    cutter::{Cutter, Grid, Listing, Part, TARGET_MARGIN_US},
     description::Describer,
     signals::append_signals,
     spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment},
@@ -57,6 +57,8 @@ pub(crate) struct Uploader {
     /// The first fragment that arrived after those parts were cut. An overlap can have hidden that it was missing.
     unsent_id: FragmentId,
     describer: Describer,
+    /// That after the latest append.
+    listing: Listing,
     /// Present if the latest append lay before the recording's end.
     backfill: Option<Backfill>,
 }
@@ -286,7 +288,7 @@ impl Uploader {
         let previous_sample =
             (head.info.previous_sample).filter(|_| follows_hole && start_us == head.info.start_us);
         let position = head.info.find_position();
-        let parts = cut_parts(track, spool, until_us, context);
+        let parts = cut_parts(track, spool, (until_us, self.listing), context);
         let (append, (status, _)) = (&mut upload.append, self.status.as_ref()?);
         let mut byte_count = 0;
         for part in parts {
@@ -308,6 +310,7 @@ impl Uploader {
                 append.sections.push(part.init.bytes.clone());
             }
             self.describer.record_part(&part);
+            self.listing = self.listing.add_part(&part, context.grid);
             append_signals(append, &part, section);
             append.parts.push(description);
             upload.bodies.push(bytes);
@@ -543,10 +546,13 @@ fn is_contiguous(end_us: i64, fragment: &SpooledFragment) -> bool {
 fn cut_parts(
     track: &Track,
     spool: &mut Spool,
-    until_us: i64,
+    (until_us, listing): (i64, Listing),
     context: &UploadContext,
 ) -> Vec<Part> {
-    let (mut cutter, running_us) = (Cutter::new(context.grid), context.context.running_us);
+    let (mut cutter, running_us) = (
+        Cutter::new(context.grid, listing),
+        context.context.running_us,
+    );
     let mut previous: Option<FragmentId> = None;
     for id in track.list_pending() {
         let fragment = spool.get_fragment(id);

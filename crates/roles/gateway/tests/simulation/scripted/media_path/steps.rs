@@ -320,6 +320,45 @@ fn part_target_rises_only_if_long_frames_recur() {
     }
 }
 
+#[test]
+fn frames_after_a_long_one_list_its_duration() {
+    for fragment_frames in [1, 5] {
+        let mut chunks = plan_chunks(8, [fragment_frames, 16]);
+        // Frame 9 of segment 5 lasts for 1.5 s.
+        let list_frames = |chunk: &Chunk| match (chunk.track, chunk.segment) {
+            (VIDEO, 5) => Vec::from_iter(chunk.samples.iter().map(|id| id.index % 60)),
+            _ => vec![0],
+        };
+        chunks.retain(|chunk| !(10..55).contains(&list_frames(chunk)[0]));
+        let index = (chunks.iter())
+            .position(|chunk| list_frames(chunk).contains(&9))
+            .unwrap();
+        let mut long_frame = Chunk {
+            samples: Vec::from_iter(chunks[index].samples.pop()),
+            sent_at_us: chunks[index].sent_at_us + 1_500_000,
+            header: FragmentHeader {
+                start_ticks: 249 * FRAME_TICKS,
+                ..chunks[index].header
+            },
+            ..chunks[index]
+        };
+        long_frame.header.sample_ticks *= 46;
+        chunks.insert(index + 1, long_frame);
+        chunks.retain(|chunk| !chunk.samples.is_empty());
+        let mut fixture = start_gateway(NAMED);
+        send_chunks_with(&mut fixture, NAMED, &chunks, |_, _| {});
+        assert_published(&chunks, &list_stored_samples(&fixture));
+        let timeline = fixture.origins.sequencer.timeline();
+        let stream = timeline.find_stream(STREAM_NAME).unwrap();
+        assert!(stream.definition.part_target_us() < 400_000);
+        let segment = stream.tracks[VIDEO].get_segment(4).unwrap();
+        assert!(
+            segment.duration_us.abs_diff(2_000_000) < 1000,
+            "{segment:?}"
+        );
+    }
+}
+
 /// These have a step or an overlap together with a burst, a stall or a track that starts late.
 #[test]
 fn seeds_that_have_confused_the_sides_of_a_step_pass() {
