@@ -41,7 +41,7 @@ pub struct InitSection {
     pub encryption: Option<Arc<Encryption>>,
     pub(crate) bitstream: Bitstream,
     /// `None` for an encrypted track, and for a codec without a known one.
-    pub(crate) silent_frame: Option<SilentFrame>,
+    pub(crate) silent_frame: Option<Arc<SilentFrame>>,
     pub(crate) sample_defaults: SampleDefaults,
 }
 
@@ -118,7 +118,8 @@ impl InitSection {
             format,
             bitstream: Bitstream::from_sample_entry(&kind, children, &codecs),
             silent_frame: SilentFrame::from_sample_entry(&kind, children)
-                .filter(|_| encryption.is_none()),
+                .filter(|_| encryption.is_none())
+                .map(Arc::new),
             codecs,
             timescale,
             language,
