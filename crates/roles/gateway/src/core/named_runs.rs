@@ -278,7 +278,7 @@ impl NamedRuns {
             Ok(init) => Assignment::Run {
                 run: name.into(),
                 track,
-                init,
+                init: Box::new(init),
                 began_at_us: run.started_at_us,
                 shift_us: 0,
             },

@@ -307,7 +307,7 @@ impl Request {
                     init,
                     began_at_us,
                     shift_us,
-                } => self.bind(run, track, init, (began_at_us, shift_us)),
+                } => self.bind(run, track, *init, (began_at_us, shift_us)),
                 Assignment::Wait => return None,
                 Assignment::Unreadable(error) => {
                     return Some(self.handle_read_error(error, target));

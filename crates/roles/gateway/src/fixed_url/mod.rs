@@ -86,7 +86,7 @@ pub(crate) enum Assignment {
     Run {
         run: String,
         track: String,
-        init: InitSection,
+        init: Box<InitSection>,
         began_at_us: i64,
         /// To be added to the decode times.
         shift_us: i64,
@@ -485,7 +485,7 @@ sender.has_unknown_shift = false;
                 Assignment::Run {
                     run: run.source.clone(),
                     track,
-                    init,
+                    init: Box::new(init),
                     began_at_us: run.began_at_us,
                     shift_us,
                 }
