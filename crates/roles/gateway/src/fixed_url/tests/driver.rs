@@ -302,7 +302,7 @@ pub fn deliver_uploads(
                                             .iter()
                                             .position(|id| *id == run)
                                             .unwrap(),
-                                        has_own_section: *bound_init.insert(init)
+                                        has_own_section: *bound_init.insert(*init)
                                             == upload.encoder.build_section(upload.track),
                                         shift_ms: shift_us / 1000,
                                     })
