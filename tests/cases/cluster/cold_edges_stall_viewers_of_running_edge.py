@@ -62,6 +62,7 @@ if __name__ == "__main__":
     run_case(
         find_bug,
         create_stopped_cluster(
-            edge_count=1 + get_option("edges", 30), settings="[origin]\nsnapshot_log_bytes = 67108864\n"
+            edge_count=1 + get_option("edges", 30),
+            settings="[origin]\nsnapshot_log_bytes = 67108864\nmax_parts_per_s = 100000\n",
         ),
     )

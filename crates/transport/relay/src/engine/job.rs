@@ -51,8 +51,10 @@ pub(super) struct Job {
     pub(super) is_lost: bool,
     /// The last check found no reason for a hedge.
     pub(super) is_progressing: bool,
-    /// A redundant attempt has supplied some of the fill's bytes.
-    pub(super) has_redundant_bytes: bool,
+    /// The upstream that has supplied the fill's first bytes.
+    pub(super) first_supplier: Option<UpstreamId>,
+    /// Another upstream has supplied further bytes.
+    pub(super) has_several_suppliers: bool,
 }
 
 pub(super) struct Attempt {
@@ -127,7 +129,8 @@ impl Job {
             has_used_origin: false,
             is_lost: false,
             is_progressing: false,
-            has_redundant_bytes: false,
+            first_supplier: None,
+            has_several_suppliers: false,
         })
     }
 

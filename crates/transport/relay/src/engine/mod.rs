@@ -256,12 +256,11 @@ impl Engine {
         if now >= self.next_tick_at {
             self.handle_tick();
         }
-        self.prefetcher.update_tracks(
-            &self.selection,
-            &mut self.transfers,
-            &self.upstreams,
-            &mut self.environment,
-        );
+        self.update_prefetches();
+        if std::mem::take(&mut self.transfers.needs_prompt_retry) {
+            self.prefetcher.sweep_tracks();
+            self.update_prefetches();
+        }
         self.history
             .request_pages(&self.selection, &self.upstreams, &mut self.environment);
         self.is_warm = self.is_warm || (is_fresh && self.prefetcher.has_backfill_ended(now));
@@ -312,6 +311,15 @@ impl Engine {
             .iter_ranked()
             .map(|(_, upstream)| upstream.to_status())
             .collect()
+    }
+
+    fn update_prefetches(&mut self) {
+        self.prefetcher.update_tracks(
+            &self.selection,
+            &mut self.transfers,
+            &self.upstreams,
+            &mut self.environment,
+        );
     }
 
     fn handle_tick(&mut self) {

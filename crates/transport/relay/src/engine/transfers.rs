@@ -40,6 +40,8 @@ pub(super) struct Transfers {
     obtained_parts: BTreeMap<PartKey, PartHeader>,
     /// The keys of ended jobs, each with whether its fill is complete.
     finished_keys: Vec<(PartKey, Priority, bool)>,
+    /// A fill was corrupt, and its next attempt will differ from the last.
+    pub(super) needs_prompt_retry: bool,
     hedger: Hedger,
 }
 
@@ -309,7 +311,8 @@ impl Transfers {
         attempt.offset += chunk.len() as u32;
         if chunk.len() > duplicate_count {
             chunk.advance(duplicate_count);
-            job.has_redundant_bytes |= attempt.is_redundant;
+            job.has_several_suppliers |=
+                *job.first_supplier.get_or_insert(attempt.upstream) != attempt.upstream;
             (job.received_bytes, job.last_progress_at) = (attempt.offset, now);
             job.fill.append_chunk(header, chunk);
         }
@@ -332,10 +335,21 @@ impl Transfers {
                 self.finish_job(&mut job, true, environment);
             }
             Some(Err(error)) => {
-                if let Some(upstream) = upstreams.get_mut(job.attempts[index].upstream) {
+                let last_supplier = job.attempts[index].upstream;
+                let attempts = job.attempts.iter().map(|attempt| attempt.upstream);
+                let others = attempts
+                    .chain(job.first_supplier)
+                    .filter(|_| job.has_several_suppliers);
+                for supplier in others.chain([last_supplier]) {
+                    if let Some(upstream) = upstreams.get_mut(supplier) {
+                        self.needs_prompt_retry |= now >= upstream.suspect_until;
+                        upstream.suspect_until = now + IDLE_TIMEOUT;
+                    }
+                }
+                if let Some(upstream) = upstreams.get_mut(last_supplier) {
                     tracing::warn!(key = %id.key, upstream = &*upstream.spec.name, "received a corrupt part");
-                    // A peer relays bytes before it has verified them. The retry has one source.
-                    if !job.has_redundant_bytes {
+                    // A shield relays bytes before it has verified them. The retry has one source.
+                    if !job.has_several_suppliers {
                         upstream.record_slow_fetch(IDLE_TIMEOUT, now);
                     }
                 }

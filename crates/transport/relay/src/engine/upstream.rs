@@ -60,6 +60,8 @@ pub(super) struct Upstream {
     pub(super) refuses_until: Instant,
     /// The same for [`livetier_wire::FetchError::Overloaded`].
     pub(super) overloaded_until: Instant,
+    /// Until then it gets no redundant fetch, because it may have supplied corrupt bytes.
+    pub(super) suspect_until: Instant,
     /// Each open rewind fetch holds a clone.
     pub(super) rewind_token: Arc<()>,
     pub(super) next_report_at: Instant,
@@ -112,6 +114,7 @@ impl Upstream {
             is_reconnecting: false,
             refuses_until: now,
             overloaded_until: now,
+            suspect_until: now,
             rewind_token: Arc::default(),
             next_report_at: now,
             read_byte_count: 0,

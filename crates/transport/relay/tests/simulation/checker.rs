@@ -1,6 +1,6 @@
 //! The publisher's record, and the rules that every run must keep.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use livetier_relay::{Event, Priority, engine::Action};
@@ -8,7 +8,7 @@ use livetier_timeline::{PartKey, Record};
 
 use crate::{
     network::{Connection, Network},
-    schedule::{Audience, EDGES, END_MS, ORIGINS, PART_INTERVAL_MS, SHIELDS, Schedule},
+    schedule::{Audience, EDGES, END_MS, Fault, ORIGINS, PART_INTERVAL_MS, SHIELDS, Schedule},
 };
 
 /// A player needs a part this long after its commit, not counting the propagation delay.
@@ -204,10 +204,12 @@ impl Checker {
                     .saturating_sub(committed_ms + network.get_delay_ms(ORIGINS.start, edge));
                 if !is_excused(&network.schedule, edge, held_ms) {
                     self.outcome.max_delay_ms = self.outcome.max_delay_ms.max(delay_ms);
-                    self.check_rule(Rule::PartIsOnTime, delay_ms <= MAX_PART_DELAY_MS, || {
-                        format!("edge {edge} holds {key} at {held_ms}, {delay_ms} ms late")
-                    });
                 }
+                let late_ms = held_ms + 1 - delay_ms + MAX_PART_DELAY_MS..held_ms + 1;
+                let is_kept = is_excused_during(&network.schedule, edge, late_ms);
+                self.check_rule(Rule::PartIsOnTime, is_kept, || {
+                    format!("edge {edge} holds {key} at {held_ms}, {delay_ms} ms late")
+                });
             }
         }
         let live_bytes: usize = parts
@@ -226,22 +228,23 @@ impl Checker {
             network.now_ms,
             network.now_ms - self.confirmed_times_ms[node],
         );
-        let is_kept = age_ms <= MAX_CONFIRMATION_AGE_MS
-            || !EDGES.contains(&node)
-            || is_excused(&network.schedule, node, now_ms);
+        let late_ms = now_ms + 1 - age_ms + MAX_CONFIRMATION_AGE_MS..now_ms + 1;
+        let is_kept = !EDGES.contains(&node) || is_excused_during(&network.schedule, node, late_ms);
         self.check_rule(Rule::ConfirmationIsRecent, is_kept, || {
             format!("the confirmation of edge {node} is {age_ms} ms old at {now_ms}")
         });
     }
 }
 
-/// Whether `edge` may be late at `time_ms`. A single fault on another node is no excuse.
+/// Whether `edge` may be late at `time_ms`: it has no path that has worked for [`RECOVERY_MS`].
 pub fn is_excused(schedule: &Schedule, edge: usize, time_ms: u64) -> bool {
-    let may_lack_path = schedule.faults.len() > 1 || schedule.is_disturbed(edge, 0..time_ms);
+    let is_recent = |fault: &Fault| time_ms <= fault.interval_ms.end + RECOVERY_MS;
     time_ms < WARM_UP_MS
-        || (may_lack_path
-            && schedule
-                .faults
-                .iter()
-                .any(|fault| time_ms <= fault.interval_ms.end + RECOVERY_MS))
+        || !schedule.has_path(edge, time_ms - RECOVERY_MS..time_ms + 1)
+        || (schedule.excuses_all_faults && schedule.faults.iter().any(is_recent))
+}
+
+/// Whether [`is_excused`] holds for all of `interval_ms`.
+fn is_excused_during(schedule: &Schedule, edge: usize, mut interval_ms: Range<u64>) -> bool {
+    interval_ms.all(|time_ms| is_excused(schedule, edge, time_ms))
 }

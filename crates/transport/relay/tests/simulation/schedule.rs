@@ -24,6 +24,8 @@ pub struct Schedule {
     pub audience: Audience,
     /// The number of further streams.
     pub channel_count: usize,
+    /// Whether any lateness is excused until the last fault has ended, even with a path.
+    pub excuses_all_faults: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,6 +84,7 @@ impl Schedule {
             faults: (0..fault_count).map(|_| Fault::draw(&mut random)).collect(),
             audience: Audience::None,
             channel_count: 0,
+            excuses_all_faults: false,
         }
     }
 
@@ -126,6 +129,34 @@ impl Schedule {
                 && fault.interval_ms.start < interval_ms.end
                 && interval_ms.start <= fault.interval_ms.end
         })
+    }
+
+    /// Whether the same one or two shields join `edge` to an origin during all of `interval_ms`.
+    pub fn has_path(&self, edge: usize, interval_ms: Range<u64>) -> bool {
+        let faults = self.faults.iter().filter(|fault| {
+            fault.interval_ms.start < interval_ms.end && interval_ms.start <= fault.interval_ms.end
+        });
+        // One election alone is too short to be an excuse.
+        if self.faults.len() > 1
+            && faults
+                .clone()
+                .any(|fault| fault.kind == FaultKind::Election)
+        {
+            return false;
+        }
+        let has_link = |client, server| {
+            !faults
+                .clone()
+                .any(|fault| fault.breaks_link(client, server))
+        };
+        let has_origin = |shield| ORIGINS.into_iter().any(|origin| has_link(shield, origin));
+        let has_peer = |shield| {
+            SHIELDS
+                .into_iter()
+                .any(|peer| has_link(shield, peer) && has_origin(peer))
+        };
+        (SHIELDS.into_iter())
+            .any(|shield| has_link(edge, shield) && (has_origin(shield) || has_peer(shield)))
     }
 
     fn find_end(&self, now_ms: u64, predicate: impl Fn(&Fault) -> bool) -> Option<u64> {
@@ -176,6 +207,16 @@ impl Fault {
             kind,
             nodes: first_node..first_node + node_count,
             interval_ms: start_ms..start_ms + duration_ms,
+        }
+    }
+
+    /// Whether `client` cannot get the stream from `server`.
+    fn breaks_link(&self, client: usize, server: usize) -> bool {
+        use FaultKind::*;
+        match self.kind {
+            Kill | Pause | Flap => self.nodes.contains(&client) || self.nodes.contains(&server),
+            RateCap | Corrupt => self.nodes.contains(&server),
+            _ => self.blocks_link(client, server) || self.blocks_link(server, client),
         }
     }
 

@@ -160,7 +160,10 @@ impl Policy for EdgePolicy {
         let mut candidates = upstreams.iter_ranked().filter(|_| is_needed);
         let companion = candidates.find(|(_, upstream)| {
             let has_confirmed = upstream.min_round_trip.is_some();
-            !upstream.spec.is_remote && has_confirmed && !upstream.is_down(now)
+            !upstream.spec.is_remote
+                && has_confirmed
+                && !upstream.is_down(now)
+                && now >= upstream.suspect_until
         });
         companion.map(|(id, _)| id)
     }
