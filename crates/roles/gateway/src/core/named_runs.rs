@@ -86,6 +86,14 @@ impl NamedRuns {
         paths::name_track((&SectionFile::new(file, init), has_media), find_section)
     }
 
+    pub fn has_section(&self, name: &str, init: &InitSection) -> bool {
+        (self.runs.get(name)).is_some_and(|run| {
+            run.sections
+                .values()
+                .any(|section| section.bytes == init.bytes)
+        })
+    }
+
     /// Stores the section of `track`. Fails if the run has had another.
     pub fn insert_section(
         &mut self,

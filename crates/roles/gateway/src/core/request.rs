@@ -264,7 +264,9 @@ impl Request {
 
     fn handle_section(&mut self, bytes: &Bytes, target: &mut Target) -> Result<(), Failure> {
         let (init, context) = (InitSection::parse(bytes)?, target.context);
-        if init.is_video() {
+        let is_repeated =
+            (self.run.as_ref()).is_some_and(|run| target.runs.named.has_section(run, &init));
+        if init.is_video() && !is_repeated {
             target.video_section = Some(InitId::compute(&init.bytes));
         }
         let (previous, has_media) = (self.binding.take(), self.items.len() > 1);

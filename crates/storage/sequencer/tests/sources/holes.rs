@@ -248,6 +248,26 @@ fn returning_audio_that_arrives_just_after_the_video_gets_no_gap() {
 }
 
 #[test]
+fn returning_video_that_trails_the_audio_gets_no_gap() {
+    for prefix in ["v1", "v"] {
+        let encoder = create_encoder("A", "g1", 0..24_000)
+            .edit_tracks("", |track| {
+                (track.has_marks, track.fragment_us) = (true, 2 * SECOND)
+            })
+            .edit_tracks("v0", |track| track.delay_us = 600_000)
+            .edit_tracks("v1", |track| track.delay_us = 650_000)
+            .edit_tracks(prefix, |track| track.holes = convert_range(4000..16_000));
+        let fixture = run_encoders(&[encoder], 26);
+        assert_eq!(
+            fixture.count_unpublished(),
+            0,
+            "{}",
+            fixture.describe_track("v1")
+        );
+    }
+}
+
+#[test]
 fn rendition_rejoins_its_segment_at_a_key_frame() {
     for (hole_ms, expected_count) in [(13_000..14_000, 0), (13_400..13_600, 1)] {
         let encoder = create_encoder("A", "g1", 0..30_000)

@@ -77,6 +77,15 @@ fn audio_tracks_of_one_language_keep_their_content_when_their_numbers_shift() {
 }
 
 #[test]
+fn renumbered_audio_without_a_language_continues_its_track() {
+    let mut second = create_ladder("B", 13_000, &["640x360", "1280x720", "eng"]);
+    second.tracks[2].description.language = None;
+    let fixture = run_encoders(&[create_ladder("A", 0, &["640x360", "eng"]), second], 26);
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert!(fixture.describe_track("1").contains("| B0-"));
+}
+
+#[test]
 fn renditions_are_added_repeatedly_before_numbered_audio() {
     let encoders = [
         create_ladder("A", 0, &["160x90", "eng", "spa"]),

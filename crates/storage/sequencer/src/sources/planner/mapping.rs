@@ -81,22 +81,28 @@ pub(in crate::sources) fn map_tracks<'a>(
     };
     let is_match = |rank, name: &str, new: &TrackDefinition, id: TrackId| {
         let old = &tracks[usize::from(id)];
+        let has_same_format = (&old.resolution, &old.language) == (&new.resolution, &new.language);
+        let is_moved = || {
+            is_same_content(old, new)
+                && (has_shifted(name)
+                    || has_shifted(&old.name)
+                    || is_renumbered(name, new)
+                    || is_stale_alias(old))
+        };
         match rank {
             0 | 1 => is_assigned(name, id, rank == 0) && is_same_codec(old, new),
             2 => old.name == name && is_same_content(old, new) && !is_renumbered(name, new),
-            3 | 4 => {
-                is_same_content(old, new)
-                    && (&old.resolution, &old.language) == (&new.resolution, &new.language)
-                    && (rank == 4
-                        || (old.channels == new.channels
-                            && list_special_roles(old).eq(list_special_roles(new))))
-                    && (has_shifted(name)
-                        || has_shifted(&old.name)
-                        || is_renumbered(name, new)
-                        || is_stale_alias(old))
+            3 => {
+                is_moved()
+                    && has_same_format
+                    && old.channels == new.channels
+                    && list_special_roles(old).eq(list_special_roles(new))
             }
+            4 => is_moved() && has_same_format,
             5 => old.name == name && is_same_content(old, new),
-            _ => is_alias(&old.name, name, new) && is_same_content(old, new),
+            6 => is_alias(&old.name, name, new) && is_same_content(old, new),
+            // One of the two states no language.
+            _ => new.kind == TrackKind::Audio && is_moved(),
         }
     };
     let mut recordings = Vec::from_iter(&source.tracks);
@@ -105,7 +111,7 @@ pub(in crate::sources) fn map_tracks<'a>(
         BTreeMap::new(),
         Vec::from_iter(stream.definition.track_ids()),
     );
-    for rank in 0..7 {
+    for rank in 0..8 {
         for &(name, recording) in &recordings {
             if !targets.contains_key(name.as_str())
                 && let Some(index) =

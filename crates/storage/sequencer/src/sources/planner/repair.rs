@@ -384,11 +384,17 @@ impl Planner<'_> {
         };
         // The track's media for later segments may be in a gateway's spool, or just behind the others'.
         let watermark_us = self.inputs.get_watermark_us(source) - GAP_DELAY_US;
+        let recording = tracks.get(&track).map(|(_, recording)| *recording);
         let forwarded_parts = source.tracks.values().filter_map(|other| {
+            let delays_us = recording
+                .and_then(Recording::measure_delay_us)
+                .zip(other.measure_delay_us());
+            let lag_us = delays_us.map_or(0, |(own_us, other_us)| own_us - other_us);
+            let until_us = watermark_us - lag_us.clamp(0, self.inputs.max_segment_us);
             other.get_predecessor(
                 other
                     .parts
-                    .partition_point(|part| part.arrived_at_us <= watermark_us),
+                    .partition_point(|part| part.arrived_at_us <= until_us),
             )
         });
         let forwarded_us = forwarded_parts.map(|part| part.end_us).max().unwrap_or(0);
@@ -396,7 +402,6 @@ impl Planner<'_> {
         if limit_msn <= next_msn {
             return;
         }
-        let recording = tracks.get(&track).map(|(_, recording)| *recording);
         let has_later_media = recording.is_some_and(|recording| {
             let newest = recording.parts.back();
             !is_attached && newest.is_some_and(|part| part.start_us >= grid.get_boundary(limit_msn))

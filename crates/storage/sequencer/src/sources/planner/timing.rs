@@ -313,9 +313,10 @@ impl Source {
     /// Whether the same decode time arrives over `limit_us` later in this run than in `other`, and a
     /// backlog is not the cause.
     pub(super) fn trails_steadily(&self, other: &Source, limit_us: i64) -> bool {
-        let other_delays_us = other.tracks.values().filter_map(|track| {
-            Some(track.estimate_end_capture(track.parts.len())? - track.parts.back()?.end_us)
-        });
+        let other_delays_us = other
+            .tracks
+            .values()
+            .filter_map(Recording::measure_delay_us);
         let Some((own_us, other_us)) = self.measure_steady_delay().zip(other_delays_us.min())
         else {
             return false;
@@ -378,6 +379,11 @@ impl Source {
 }
 
 impl Recording {
+    /// Returns the least difference between arrival and decode time among the newest parts.
+    pub(super) fn measure_delay_us(&self) -> Option<i64> {
+        Some(self.estimate_end_capture(self.parts.len())? - self.parts.back()?.end_us)
+    }
+
     /// Lists the two latest pauses between requests, newest first.
     fn list_pauses(&self) -> Vec<i64> {
         let parts = self.parts.iter().rev().take(MAX_BURST_PARTS);

@@ -32,3 +32,16 @@ fn new_section_has_its_discontinuity_at_its_first_segment() {
     });
     assert_eq!(Vec::from_iter(changes), [(5, true, true)]);
 }
+
+#[test]
+fn repeated_section_of_a_standby_does_not_keep_the_audio_waiting() {
+    let (chunks, mut fixture) = (plan_chunks(12, [10, 16]), start_gateway("run=a/"));
+    send_chunks_with(&mut fixture, "run=a/", &chunks, |fixture, time_us| {
+        if time_us >= 2 * SEGMENT_US && time_us % SEGMENT_US == 0 {
+            let id = fixture.open_request("run=b/video/init.mp4", [build_section(true, 1)]);
+            fixture.stream.finish_request(id, Ok(()), fixture.time);
+        }
+    });
+    assert!(fixture.calls.iter().any(|call| call.has_new_section));
+    assert!(!fixture.calls.last().unwrap().has_new_section);
+}
