@@ -13,4 +13,9 @@ no section was uploaded again. Such a key frame waits like any unproven step. If
 **Cost.** A second encoder under the same name whose section the gateway never got, and whose first request follows the first encoder's last, is now published
 with the first one's section. The stream pauses for 3.5 s at such a step.
 
-**What remains.** The gateway compares samples for 2 minutes, so a larger step that stays inside the run still looks like late media. So does one to near the run's start.
+**A step of over 2 minutes** exceeds the gateway's memory of samples, so the origins find the conflict. That marked the track as having two encoders, which forbade the step.
+A conflict so far back no longer does, and the requests after a waiting step wait too. The first segment still gets 409. The test is
+`step_back_of_minutes_inside_the_run_needs_no_rising_number`.
+
+**What remains.** A step to near the run's start sends the same requests as a second encoder that reuses the name, and whose section was lost. One to a time that has left the window
+cannot be compared with anything, so it equals a late copy.

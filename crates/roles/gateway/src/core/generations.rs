@@ -237,6 +237,14 @@ impl Generations {
         let follows_jump = (track.step).is_some_and(|step| {
             step.direction == Direction::Forward && step.key < key && step.key.2 < key.2
         });
+        // The gateway may not have the samples that would show its own step.
+        let follows_step_back = matches!(placement, Placement::Behind { .. })
+            && (track.step).is_some_and(|step| {
+                step.direction == Direction::Back
+                    && step.key < key
+                    && (step.key.2..step.key.2 + context.get_max_track_distance_us())
+                        .contains(&key.2)
+            });
         // It may precede a jump forward.
         let is_overtaken = (track.first_position).is_some_and(|first| {
             order
@@ -246,6 +254,7 @@ impl Generations {
         let Some((direction, succession)) = (position.find_step(order, placement, context))
             .filter(|&(_, succession)| succession > Succession::Unproven || !is_overtaken)
             .or(follows_jump.then_some((Direction::Forward, Succession::Later)))
+            .or(follows_step_back.then_some((Direction::Back, Succession::Unproven)))
             .or(is_left_behind.then_some((Direction::Forward, Succession::NextFragment)))
         else {
             self.is_changed |= track.record_fragment(order, context);

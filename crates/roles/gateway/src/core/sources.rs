@@ -108,7 +108,9 @@ impl Sources {
             Relation::Repeats(id) => return Ok(id),
             Relation::Conflicts => {
                 track.record_conflict(&info);
-                (self.conflicts).push((info.source.clone(), info.track.clone()));
+                if !track.precedes_history(&info) {
+                    (self.conflicts).push((info.source.clone(), info.track.clone()));
+                }
                 return Err(describe_conflict(&info));
             }
             Relation::New if may_follow_other_encoder => {
@@ -358,7 +360,11 @@ impl Sources {
             return;
         };
         let (info, settings) = (&mut fragment.info, context.settings);
-        if mismatch == Mismatch::OtherSamples {
+        let entry =
+            (self.sources.get(&info.source)).and_then(|source| source.tracks.get(&info.track));
+        if mismatch == Mismatch::OtherSamples
+            && !entry.is_some_and(|(track, _)| track.precedes_history(info))
+        {
             (self.conflicts).push((info.source.clone(), info.track.clone()));
         }
         let window_us = i64::from(settings.source.window_s) * 1_000_000;

@@ -12,6 +12,7 @@ use super::{
 
 /// Repetitions and conflicts are recognized without the origins for this long.
 const HISTORY_US: i64 = 120_000_000;
+const MAX_SEGMENT_US: i64 = 30_000_000;
 const MAX_CONFLICT_HASHES: usize = 1024;
 const MAX_CONFLICT_ENDS: usize = 8;
 const MAX_HISTORY_LENGTH: usize = 8192;
@@ -90,6 +91,12 @@ impl Track {
             }
             _ => Relation::New,
         }
+    }
+
+    /// Whether `info` is so far behind the newest fragment that only the origins can compare its samples. Its
+    /// encoder can have stepped back, and a second one cannot interleave with the first.
+    pub fn precedes_history(&self, info: &FragmentInfo) -> bool {
+        Some(info.start_us + HISTORY_US - MAX_SEGMENT_US) < self.get_received_end_us()
     }
 
     /// Makes the fragment that continues `info` a conflict too. Those of `info`'s encoder that arrive

@@ -236,6 +236,24 @@ fn step_back_inside_the_run_needs_no_rising_number() {
 }
 
 #[test]
+fn step_back_of_minutes_inside_the_run_needs_no_rising_number() {
+    let mut chunks = plan_chunks(100, [10, 16]);
+    for chunk in &mut chunks {
+        if chunk.segment >= 90 {
+            chunk.shift_time(-150 * SECOND_US);
+        }
+        chunk.segment += if chunk.segment < 90 { 500 } else { 300 };
+        chunk.header.sequence_number = (chunk.header.start_ticks / 1000) as u32;
+    }
+    let mut fixture = start_gateway(NAMED);
+    let failures = send_chunks_with(&mut fixture, NAMED, &chunks, |_, _| {});
+    // Only the origins can compare the first segment of each track with the earlier samples.
+    assert_eq!(failures, [FailureReason::RunReused; 2]);
+    chunks.retain(|chunk| chunk.segment != 390);
+    assert_published(&chunks, &list_stored_samples(&fixture));
+}
+
+#[test]
 fn shifted_track_without_a_run_name_keeps_its_own_delay() {
     let mut chunks = plan_steps(&[(&[AUDIO], 7, 600_000)]);
     for chunk in chunks.iter_mut().filter(|chunk| chunk.track == AUDIO) {

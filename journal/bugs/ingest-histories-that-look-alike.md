@@ -1,0 +1,16 @@
+# KB15, KB17, KB25, KB27, KB59, G83, LE15 and J8: histories that look alike
+
+A model went through what remains of these. In each row, the deciding node has had the same input in both histories when it must answer.
+
+| Bug | One history | The other | Choice |
+|---|---|---|---|
+| KB15, KB17 | All origins are down, and will publish the spool. | Only this gateway is cut off, and the stream has ended or has passed that time. | 200. A refusal would lose the first history's media for an encoder that does not resend, or stop one that exits. |
+| KB25 | A run begins after a deletion. Its gateway reboots before it reaches the origins. | The run begins before the deletion, and the gateway's wall clock runs that much ahead. | 409, because deleted media must not return. |
+| KB27, G83 | Two starts with different sections are read at once, and the later one sends the media. | The sections are reordered, and the media is the other one's. | 409. |
+| KB59 | An unnamed run's subtitles move to a gateway that has not seen their section. | Another encoder begins on that path, with another section that was lost. | 412, as for audio and video. |
+| LE15 | The audio begins a segment, and the video's request then brings a new section. | The same, and the video keeps its section. | The audio is published. Waiting would add the video's lag to every segment of every stream. |
+| J8 | The published encoder has died. | Its request is late. | The switch waits for the takeover delay. The standby's next key frame can then be a segment away, and its previous one repeats media. |
+| G78 | A run's last request is late, and its timestamps jump by 3 s (1100000722). | Its source pauses for 3 s, and a standby starts meanwhile. | The next run counts as a standby. |
+
+There is no such pair for the [known faults](../../docs/encoders.md#known-faults) of G4: the simulation proves and exempts the sequences that cannot be told apart, so those that
+fail could have been refused. KB10's remainder has one, which the [gateway's page](../../docs/gateway.md#requests-that-cannot-be-told-apart) gives.
