@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use livetier_gateway::core::Failure;
-use livetier_timeline::{Epoch, Part, SegmentHeader};
+use livetier_timeline::{Epoch, Part, SegmentHeader, Stream};
 
 use crate::encoder::Content;
 
@@ -27,6 +27,10 @@ pub struct History {
     pub recordings: Vec<RecordedPart>,
     /// The largest that the stream has had.
     pub target_duration_us: i64,
+    /// When the origins first had the cue and the event with each label.
+    pub signal_times_us: BTreeMap<String, i64>,
+    /// The stream at the end.
+    pub stream: Option<Stream>,
     /// Broken rules that were noticed during the simulation.
     pub errors: Vec<String>,
 }

@@ -13,13 +13,17 @@ mod random_planner;
 mod report;
 mod scenario;
 mod scripted;
+mod signals;
 mod world;
 
 use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};
 
 use properties::{Coverage, Scope, Violation, check_history, prove_first_confusion};
 use rayon::prelude::*;
-use scenario::{FIRST_IRREGULAR_SEED, FIRST_OVERLAPPING_SEED, FIRST_UNORDERED_SEED, Scenario};
+use scenario::{
+    FIRST_IRREGULAR_SEED, FIRST_OVERLAPPING_SEED, FIRST_SIGNALLING_SEED, FIRST_UNORDERED_SEED,
+    Scenario,
+};
 
 const DEFAULT_SEED_COUNT: u64 = 250;
 const SEEDS_VARIABLE: &str = "LIVETIER_SIMULATION_SEEDS";
@@ -243,6 +247,28 @@ fn standby_whose_start_has_expired_is_no_restart() {
 }
 
 #[test]
+fn event_after_a_jump_has_the_date_of_its_media() {
+    assert_named_seeds_pass(&[6_000_000_423, 6_000_000_949, 6_000_000_970, 6_000_001_008]);
+}
+
+#[test]
+fn last_cues_of_a_locked_run_precede_the_switch() {
+    assert_named_seeds_pass(&[
+        6_000_000_281,
+        6_000_000_838,
+        6_000_000_940,
+        6_000_001_027,
+        6_000_001_452,
+    ]);
+}
+
+#[test]
+#[ignore = "some seeds lose a cue, or date an event wrongly: see docs/known-issues.md"]
+fn cues_and_events_appear_once_on_their_runs() {
+    run_seeds(FIRST_SIGNALLING_SEED, true, Scope::All);
+}
+
+#[test]
 fn log_keeps_the_sources_of_a_run_in_order_under_any_planner() {
     run_seeds(FIRST_UNORDERED_SEED, true, Scope::All);
 }
@@ -277,6 +303,15 @@ fn known_failures_with_run_names_pass() {
         5_200_013_259,
         5_200_013_565,
         5_200_015_241,
+        5_300_003_189,
+        5_300_003_415,
+        5_300_007_277,
+        5_300_008_947,
+        5_300_016_588,
+        5_300_019_157,
+        5_300_022_032,
+        5_300_024_049,
+        5_300_025_383,
     ]);
 }
 

@@ -270,6 +270,9 @@ impl Origins {
         history.target_duration_us =
             (history.target_duration_us).max(definition.target_duration_us() as i64);
         let name = definition.tracks[usize::from(track)].name.clone();
+        if name == crate::signals::TEXT_TRACK {
+            return;
+        }
         let epoch = self.sequencer.get_progress(epoch).unwrap().original_epoch;
         let entries = history.timelines.entry((epoch, name.clone())).or_default();
         let (header, part) = match change {

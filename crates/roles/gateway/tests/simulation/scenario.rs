@@ -16,6 +16,8 @@ pub const FIRST_IRREGULAR_SEED: u64 = 1_000_000_000;
 pub const FIRST_OVERLAPPING_SEED: u64 = 2_000_000_000;
 /// From this seed on, a random planner too gets the sources of a step back, which only the log keeps in order.
 pub const FIRST_UNORDERED_SEED: u64 = 5_000_000_000;
+/// From this seed on, runs with names of their own also send cues and events.
+pub const FIRST_SIGNALLING_SEED: u64 = 6_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topology {

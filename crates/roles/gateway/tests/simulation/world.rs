@@ -16,7 +16,8 @@ use crate::{
     media::SECOND_US,
     origins::{Origins, STREAM_NAME},
     random_planner::create_random_plan,
-    scenario::{FaultKind, Scenario},
+    scenario::{FIRST_SIGNALLING_SEED, FaultKind, Scenario},
+    signals::{Signal, list_signals},
 };
 
 /// The intervals and timeouts of the real drivers.
@@ -46,6 +47,10 @@ enum Event {
     Process(ProcessId, ProcessEvent),
     /// A copy of a call is committed. `None` for the caller of a copy whose reply nobody awaits.
     Attempt(Rc<Call>, Option<ProcessId>),
+    Signal {
+        signal: Signal,
+        gateway: usize,
+    },
     PlannerTimer,
     /// `is_awaited` if the current leader has proposed it.
     Plan {
@@ -115,6 +120,9 @@ pub fn run_scenario(scenario: &Scenario, seed: u64, is_traced: bool) -> History 
         history: History::default(),
     };
     world.schedule_scenario();
+    if seed >= FIRST_SIGNALLING_SEED && scenario.has_run_names && !scenario.reuses_run_names {
+        world.schedule_signals();
+    }
     while let Some(((time_us, _), event)) = world.events.pop_first()
         && time_us < scenario.end_us + SETTLING_US
     {
@@ -124,6 +132,7 @@ pub fn run_scenario(scenario: &Scenario, seed: u64, is_traced: bool) -> History 
     let processes = world.gateways.iter().flat_map(|gateway| &gateway.process);
     let uploads = processes.flat_map(|process| process.unanswered_uploads.values());
     world.history.unanswered_uploads = uploads.copied().collect();
+    world.history.stream = (world.origins.sequencer.timeline().find_stream(STREAM_NAME)).cloned();
     world.history.recordings = world.origins.list_recorded_parts();
     world.history
 }
@@ -171,6 +180,7 @@ impl World<'_> {
             Event::Chunk { upload, index } => self.deliver_chunk(upload, index),
             Event::Process(id, event) => self.handle_process_event(id, event),
             Event::Attempt(call, caller) => self.handle_attempt(call, caller),
+            Event::Signal { signal, gateway } => self.forward_signal(signal, gateway),
             Event::PlannerTimer => {
                 self.schedule_event(self.now_us + PLANNER_TIMER_US, Event::PlannerTimer);
                 if self.find_fault_end(FaultKind::Outage).is_none() {
@@ -434,6 +444,45 @@ impl World<'_> {
                 }
                 Action::Report(failure) => trace!(self, "gateway {} reports {failure}", id.gateway),
             }
+        }
+    }
+}
+
+/// The cues and the events.
+impl World<'_> {
+    fn schedule_signals(&mut self) {
+        for run in &self.scenario.runs {
+            for signal in list_signals(run) {
+                for &gateway in &run.settings.gateways {
+                    let mut crashes = self.scenario.list_crashes(gateway);
+                    if !crashes.any(|(times_us, _)| times_us.contains(&signal.due_time_us)) {
+                        self.schedule_event(signal.due_time_us, Event::Signal { signal, gateway });
+                    }
+                }
+            }
+        }
+    }
+
+    fn forward_signal(&mut self, signal: Signal, gateway: usize) {
+        let now_us = self.now_us;
+        let is_cut_off = self.scenario.faults.iter().any(|fault| {
+            (fault.get_gateway() == Some(gateway) || fault.kind == FaultKind::Outage)
+                && fault.interval_us.contains(&now_us)
+        });
+        let Some(cluster_time_us) = (!is_cut_off)
+            .then(|| self.origins.read_cluster_time_us(now_us))
+            .flatten()
+        else {
+            return self
+                .schedule_event(now_us + GATEWAY_TIMER_US, Event::Signal { signal, gateway });
+        };
+        let results = (signal.create_commands(gateway, now_us, cluster_time_us)).map(|command| {
+            self.origins
+                .commit_command(&command, now_us, &mut self.history)
+        });
+        trace!(self, "SIGNAL {signal:?}: {results:?}");
+        if results.iter().all(Result::is_ok) {
+            (self.history.signal_times_us.entry(signal.format_label())).or_insert(now_us);
         }
     }
 }

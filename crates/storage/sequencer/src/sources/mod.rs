@@ -341,6 +341,12 @@ impl Sequencer {
                 .create_stream(name, definition, *epoch, records)
                 .map(drop);
         }
+        if let Action::Continue { source, .. } = action
+            && self.rule_version >= RuleVersion::V4
+            && self.find_grid(name, source).is_none()
+        {
+            self.flush_text(name, records);
+        }
         self.edit_with_sources(name, records, |editor, sources| {
             editor.apply_action(
                 action,

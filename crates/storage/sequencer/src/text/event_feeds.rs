@@ -19,6 +19,8 @@ const MAX_SPANS: usize = 16;
 const PUNCTUAL_TARGETS: i64 = 2;
 /// The spans before and after a hole agree within this time, and the one with an event's time gives its date.
 const SAME_TIMELINE_US: i64 = 1_000_000;
+/// An event is punctual if it is announced for no later than this after the media that arrives with it.
+const MAX_EVENT_LEAD_US: i64 = 1_000_000;
 
 impl Sequencer {
     pub(crate) fn put_events(
@@ -187,5 +189,13 @@ fn find_span(
             && (event.time_us < span.end_us || *index == newest_index);
         compute_error_us(index) - i64::from(has_time) * SAME_TIMELINE_US
     })?;
+    // Only the media that follows an early event shows whether the timestamps have jumped before it.
+    let span = &spans[index];
+    let is_early = index == newest_index
+        && event.announced_us > span.end_us
+        && event.announced_us - (span.end_us + wait_us) > MAX_EVENT_LEAD_US;
+    if is_early && tolerance_us < i64::MAX && -wait_us < tolerance_us {
+        return None;
+    }
     (wait_us <= 0 || wait_us.max(compute_error_us(&index)) <= tolerance_us).then_some(index)
 }

@@ -37,6 +37,8 @@ pub(super) struct Follower<'a, 'b> {
     pub feeds: Vec<ActiveFeed<'b>>,
     /// The stream ends with this command, so no later one can continue.
     pub is_last_command: bool,
+    /// The sender's cues have no later part, so even a short one is published.
+    pub ends_sender: bool,
 }
 
 /// What a text track does next.
@@ -119,7 +121,10 @@ impl Follower<'_, '_> {
         }
         // The parts of the renditions end at slightly different times.
         let fills_part = |segment: &Segment, duration_us: i64| {
-            segment.closed || 2 * duration_us >= target_us || self.completes_track()
+            segment.closed
+                || 2 * duration_us >= target_us
+                || self.completes_track()
+                || self.ends_sender
         };
         if !fills_part(reference, remaining_us) {
             return None;

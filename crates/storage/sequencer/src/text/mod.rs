@@ -242,8 +242,28 @@ impl Sequencer {
         }
         let timelines = self.list_timelines(name, &owner, &text);
         (self.edit_epoch(epoch, records)).describe_text_tracks(&text, &timelines);
-        self.extend_text_tracks((name, epoch), &mut text, &owner, may_wait, records);
+        self.extend_text_tracks(
+            (name, epoch),
+            &mut text,
+            &owner,
+            (may_wait, !may_wait),
+            records,
+        );
         self.text.0.insert(name.into(), text);
+    }
+
+    /// Lets the text tracks reach the video without waiting, because another sender is about to continue them.
+    pub(crate) fn flush_text(&mut self, name: &str, records: &mut Vec<Record>) {
+        if let Some(stream) = self
+            .timeline
+            .find_stream(name)
+            .filter(|stream| !stream.ended)
+            && let (epoch, owner) = (stream.epoch, self.get_owner(stream))
+            && let Some((key, mut text)) = self.text.0.remove_entry(name)
+        {
+            self.extend_text_tracks((name, epoch), &mut text, &owner, (false, false), records);
+            self.text.0.insert(key, text);
+        }
     }
 
     fn extend_text_tracks(
@@ -251,7 +271,7 @@ impl Sequencer {
         (name, epoch): (&str, Epoch),
         text: &mut StreamText,
         owner: &Owner,
-        may_wait: bool,
+        (may_wait, is_last_command): (bool, bool),
         records: &mut Vec<Record>,
     ) {
         let rule_version = self.rule_version();
@@ -295,7 +315,8 @@ impl Sequencer {
                     track,
                     schedule,
                     feeds: select_feeds(text, &definition, track, &timelines, received_at_us),
-                    is_last_command: !may_wait,
+                    is_last_command,
+                    ends_sender: !may_wait && !is_last_command,
                 };
                 follower.publish_parts(end_msn, time)
             };

@@ -23,13 +23,12 @@ use crate::{
 const SOURCES: [&str; 3] = ["A", "B", "C"];
 const TRACKS: [&str; 3] = ["v0", "v1", "a0"];
 
-/// Runs `check` for each seed below `SOURCE_SEEDS`, or only for `SOURCE_SEED`.
+/// Runs `check` for `SOURCE_SEEDS` seeds from `SOURCE_SEED` on. The latter alone selects one seed.
 pub fn check_seeds(check: impl Fn(&mut TestRng) + RefUnwindSafe) {
     let read_number = |name| Some(std::env::var(name).ok()?.parse::<u64>().unwrap());
-    let seeds = read_number("SOURCE_SEED")
-        .map_or(0..read_number("SOURCE_SEEDS").unwrap_or(100), |seed| {
-            seed..seed + 1
-        });
+    let first_seed = read_number("SOURCE_SEED");
+    let seed_count = read_number("SOURCE_SEEDS").unwrap_or(first_seed.map_or(100, |_| 1));
+    let seeds = first_seed.unwrap_or(0)..first_seed.unwrap_or(0) + seed_count;
     let failed_seeds = Vec::from_iter(
         seeds.filter(|&seed| catch_unwind(|| check(&mut create_generator(seed))).is_err()),
     );

@@ -6,6 +6,7 @@ mod input;
 mod liveness;
 mod output;
 mod safety;
+mod signals;
 
 pub use confusion::prove_first_confusion;
 use input::Input;
@@ -38,6 +39,7 @@ pub struct Coverage {
     pub switches: u64,
     pub resumptions: u64,
     pub advances: u64,
+    pub signals: u64,
     /// Seeds in which a sequence that no gateway can assign has led to a wrong assignment.
     pub ambiguous_seeds: u64,
 }
@@ -116,6 +118,7 @@ impl Checker<'_> {
             coverage.switches = self.check_switches()?;
             coverage.resumptions = self.check_resumption()?;
             coverage.advances = self.check_advance()?;
+            coverage.signals = self.check_signals()?;
         }
         Ok(())
     }
@@ -129,6 +132,7 @@ impl std::ops::AddAssign for Coverage {
         self.switches += other.switches;
         self.resumptions += other.resumptions;
         self.advances += other.advances;
+        self.signals += other.signals;
         self.ambiguous_seeds += other.ambiguous_seeds;
     }
 }
