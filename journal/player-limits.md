@@ -24,6 +24,7 @@ dash.js 5.3.0, and the entries with the same identifiers in [bugs/](bugs/) have 
 | PL10 | Shaka | It skips 5 s of an HLS start-over from the stream's oldest segment. | `getSegmentAvailabilityStart` advances with the clock between reloads, and `reposition_` adds `safeSeekOffset`. No earlier segment exists that the playlist could list. | `shaka-recovery.js` |
 | V26 | Shaka | It freezes if the only audio track is absent for over 10 s. | It keeps an old hint, or stops at error 1011, and loads no more video than `bufferingGoal`. | `shaka-recovery.js` |
 | V26 | dash.js, Shaka | A live DASH manifest leaves out the time in which the only audio or video is absent. | Browsers play only where they have both, and Shaka refuses a period that lacks one. | That media stays available by HLS. |
+| V26 | dash.js | It freezes at a run that has only audio or only video. | `_openMediaSource` keeps the buffers of both types across the period, and it then preloads the next without the missing one. A seek to the following period did not resume it. | HLS |
 | V29 | dash.js | It freezes if a restarted encoder's only audio or video starts over three segments late. | The period is listed without that track, since the encoder may have dropped it, and `Stream.updateData` adds no media type later. A second period would leave one that Shaka refuses for the whole window. | `dash-js-recovery.js`, which loads the stream again |
 | V3 | dash.js | After an encoder's outage of over 25 s, or one before which a rendition ended early, it stays frozen for as long again. | `_jumpGap` waits through a hole in real time, and its seek searches only 30 s. | `dash-js-recovery.js` |
 | V2 | dash.js | It skips the rest of a segment whose download was interrupted. | It retries without `Range`, and appends over the playing frames. | `dash-js-recovery.js` |

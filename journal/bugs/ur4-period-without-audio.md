@@ -8,10 +8,10 @@
 | UR5 | ffmpeg saved 120 of 420 frames of a clip that began in gaps of the audio. | It was redirected to HLS only for several periods, and that clip's first one had been dropped. | It is redirected unless one period has every segment of every track. |
 | DE11 | ffmpeg stopped at a live stream's next period. | Only finished manifests were redirected. | Live ones are too, unless they are encrypted, because ffmpeg decrypts only DASH. |
 
-The empty representation has the `EssentialProperty` `urn:livetier:placeholder`. DASH requires a client to ignore such a representation, and dash.js does, so it still
-plays the period's video. Shaka reads essential properties only of the manifest and of adaptation sets.
+The empty representation has the `EssentialProperty` `urn:livetier:placeholder`. DASH requires a client to ignore such a representation, and dash.js does, so nothing
+changes for it. Shaka reads essential properties only of the manifest and of adaptation sets.
 
-**Rejected.** Dropping the period would withdraw media from under a dash.js viewer.
+**Rejected.** Dropping the period would withdraw media from under a viewer who has joined in it.
 
 **Cost.** A Shaka viewer who rewinds now skips that period instead of playing the whole stream without sound, and needs `shaka-recovery.js` if it lasts over 10 s (V26).
 A clip that begins in such a period gets no placeholder, because Shaka could not start there. An archive has no server that could redirect ffmpeg.

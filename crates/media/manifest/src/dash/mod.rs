@@ -26,6 +26,8 @@ use crate::{
 
 /// dash.js and Shaka wait at least this long between two reloads.
 const MIN_RELOAD_INTERVAL_US: u64 = 1_000_000;
+/// Exceeds the error of a player's clock, and the difference between the starts of audio and video.
+const MIN_START_OFFSET_US: i64 = 100_000;
 const DVB_NAMESPACE: &str = "urn:dvb:dash:dash-extensions:2014-1";
 /// The parameter of a reload URL that sets [`DashOptions::duration`].
 pub const DASH_DURATION_PARAMETER: &str = "duration";
@@ -82,6 +84,8 @@ pub(crate) struct RenderedPeriods {
     is_continuous: bool,
     /// The date of the oldest listed segment.
     first_date_us: Option<i64>,
+    /// The start of the first period.
+    start_us: i64,
     /// The end of the listed segments, of which the last may still grow.
     end_us: i64,
     /// See [`Period::get_common_end_us`].
@@ -162,6 +166,7 @@ fn render_periods(
         return Some(RenderedPeriods {
             is_continuous: false,
             first_date_us: None,
+            start_us: period.start_us,
             end_us: period.end_us(),
             common_end_us: period.end_us(),
             fragments: vec![Fragment::new(text + " </Period>\n")],
@@ -186,6 +191,7 @@ fn render_periods(
     Some(RenderedPeriods {
         is_continuous: periods::is_continuous(stream, &periods),
         first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
+        start_us: periods[0].start_us,
         end_us: last.end_us(),
         common_end_us: last.get_common_end_us(),
         fragments,
@@ -379,12 +385,24 @@ impl ManifestWriter<'_> {
         }
     }
 
+    /// dash.js freezes if it begins exactly at the start of the first period. So a clip that begins there
+    /// directs it to just after that. See `journal/bugs/pl13-dash-js-freezes-at-period-start.md`.
+    fn find_start_over_latency_ms(&self) -> Option<i64> {
+        let start_us = self.periods.start_us + MIN_START_OFFSET_US;
+        let is_affected = !self.options.is_reload && self.periods.first_date_us? < start_us;
+        Some((self.options.clock_us - start_us) / 1000)
+            .filter(|&latency_ms| is_affected && latency_ms > 0)
+    }
+
     fn write_service_description(&self, text: &mut String) {
         // A viewer who has started over has no latency to keep.
         if self.stream.clip.is_some() {
-            return text.push_str(
-                " <ServiceDescription id=\"0\">\n  <PlaybackRate min=\"1\" max=\"1\"/>\n </ServiceDescription>\n",
-            );
+            text.push_str(" <ServiceDescription id=\"0\">\n");
+            if let Some(target_ms) = self.find_start_over_latency_ms() {
+                append!(text, "  <Latency target=\"{target_ms}\"/>\n");
+            }
+            return text
+                .push_str("  <PlaybackRate min=\"1\" max=\"1\"/>\n </ServiceDescription>\n");
         }
         // Beyond the maximum, dash.js seeks to the live edge by its own clock. After an encoder's stall
         // that position does not exist, so the maximum exceeds the window.

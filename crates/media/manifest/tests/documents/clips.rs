@@ -6,7 +6,7 @@ use proptest::{prelude::*, test_runner::RngSeed};
 
 use crate::{
     dash_parser::{parse_periods, render_manifest},
-    fixture::{Fixture, render_playlist},
+    fixture::{Fixture, START_DATE_US, render_playlist},
 };
 
 const DIRECT: Delivery = Delivery::Direct {
@@ -170,6 +170,35 @@ fn segments_before_a_start_over_belong_to_one_run() {
         let text = render_playlist(&listing, Span::Clip(clip), false).unwrap();
         assert_eq!(list_segment_names(&text)[0], first_name);
         assert!(text.contains(&format!("#EXT-X-START:TIME-OFFSET={offset}\n")));
+    }
+}
+
+#[test]
+fn start_over_from_the_start_of_a_period_has_a_latency_just_below_its_age() {
+    let delivery = DIRECT;
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_segments(&["v0"], 10);
+    let listing = fixture.extend_listing(0);
+    for (start_s, is_reload, has_latency) in
+        [(0.0, false, true), (0.0, true, false), (2.5, false, false)]
+    {
+        let clip = listing.get_clip_listing(resolve_clip(&listing, start_s, None).unwrap());
+        let options = livetier_manifest::DashOptions {
+            clock_us: START_DATE_US + 20_000_000,
+            ..crate::dash_parser::create_options(&delivery, is_reload)
+        };
+        let document = livetier_manifest::render_dash_manifest(&clip, options).unwrap();
+        let text = String::from_utf8(
+            document
+                .to_chunks(livetier_manifest::Encoding::Identity)
+                .concat(),
+        )
+        .unwrap();
+        assert_eq!(
+            text.contains(r#"<Latency target="19900"/>"#),
+            has_latency,
+            "{text}"
+        );
     }
 }
 

@@ -54,16 +54,23 @@ pub fn render_chunks(
     duration: DurationRequest,
 ) -> Option<Vec<bytes::Bytes>> {
     let options = DashOptions {
+        duration,
+        ..create_options(delivery, is_reload)
+    };
+    Some(render_dash_manifest(listing, options)?.to_chunks(Encoding::Identity))
+}
+
+pub fn create_options(delivery: &Delivery, is_reload: bool) -> DashOptions<'_> {
+    DashOptions {
         delivery,
         time_url: "../final/time",
         reload_url: "manifest.mpd?a&b",
         is_reload,
         has_seen_end: true,
-        duration,
+        duration: DurationRequest::None,
         clock_us: 0,
         reads_live_timeline: true,
-    };
-    Some(render_dash_manifest(listing, options)?.to_chunks(Encoding::Identity))
+    }
 }
 
 /// Returns the periods of the manifest without steering.
