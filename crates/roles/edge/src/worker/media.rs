@@ -396,12 +396,9 @@ fn find_layout(
         },
     };
     let age_us = track.end_us() - track.get_segment(msn).map_or(0, Segment::end_us);
-    let live_target_durations = match file {
-        // Every listed part, with one more target duration for the age of the viewer's playlist.
-        MediaFile::Part(_) => PART_WINDOW + 1,
-        _ => 2,
-    };
-    let priority = if age_us < live_target_durations * definition.target_duration_us() {
+    // Every listed part, and the first segment of a player without parts, with one more target
+    // duration for the age of the viewer's playlist.
+    let priority = if age_us < (PART_WINDOW + 1) * definition.target_duration_us() {
         Priority::Live
     } else if age_us < definition.live_window_us() {
         Priority::Join

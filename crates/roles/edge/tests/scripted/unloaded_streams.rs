@@ -15,6 +15,7 @@ test_both_versions!(
     first_request_of_any_kind_finds_its_stream,
     first_playlist_starts_at_the_live_window,
     oldest_listed_part_is_fetched_at_live_priority,
+    first_whole_segment_is_fetched_at_live_priority,
     name_of_an_unloaded_stream_follows_its_deletion_and_creation,
 );
 
@@ -71,6 +72,17 @@ async fn oldest_listed_part_is_fetched_at_live_priority(version: Version) {
     assert_eq!(text.matches("#EXT-X-PART:").count(), 22, "{text}");
     let response = edge.fetch_response(&format!("{directory}/p0.m4s")).await;
     assert!(response.bytes().await.unwrap() == create_part(0));
+    let fetches = edge.upstream.get_fetches();
+    let fetch = (fetches.iter()).find(|fetch| (fetch.key.epoch, fetch.key.index) == (epoch, 0));
+    assert_eq!(fetch.map(|fetch| fetch.priority), Some(Priority::Live));
+}
+
+/// A player without parts starts three target durations behind the live edge.
+async fn first_whole_segment_is_fetched_at_live_priority(version: Version) {
+    let edge = TestEdge::start(version, 6).await;
+    let epoch = create_unwatched_stream(&edge, "joined", 22).await;
+    let response = (edge.fetch_response(&format!("/live/joined/{epoch}/v0/s0.m4s"))).await;
+    assert_eq!(response.status(), 200);
     let fetches = edge.upstream.get_fetches();
     let fetch = (fetches.iter()).find(|fetch| (fetch.key.epoch, fetch.key.index) == (epoch, 0));
     assert_eq!(fetch.map(|fetch| fetch.priority), Some(Priority::Live));
