@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::frame::{TICKS_PER_SECOND, Track};
 
 /// A shorter step back is jitter, which ffmpeg evens out.
-const MAX_STEP_BACK: i64 = TICKS_PER_SECOND / 2;
+pub(crate) const MAX_STEP_BACK: i64 = TICKS_PER_SECOND / 2;
 /// A step forward is a pause, unless it exceeds the time that has really passed by this much.
 const MAX_STEP_FORWARD: i64 = 2 * TICKS_PER_SECOND;
 /// Tracks that begin further apart have unrelated clocks.

@@ -3,8 +3,11 @@
 //! ffmpeg reads the tracks of its input once. Each run therefore has fixed tracks with fixed formats,
 //! and a continuous clock. A change starts a new run, at a key frame of the video.
 
+mod outliers;
+
 use std::{collections::VecDeque, sync::Arc};
 
+use self::outliers::OutlierFilter;
 use crate::{
     clock::{Clock, START_TIME},
     frame::{Frame, FrameType, MediaEvent, TICKS_PER_SECOND, Track},
@@ -35,6 +38,7 @@ pub(crate) struct RunSplitter {
     decodes_video: bool,
     video_id: Option<u16>,
     audio_ids: Vec<u16>,
+    outliers: OutlierFilter,
     run: Run,
     /// The latest audio of tracks that wait for the next run.
     early_frames: VecDeque<Frame>,
@@ -65,6 +69,7 @@ impl RunSplitter {
             decodes_video,
             video_id: None,
             audio_ids: Vec::new(),
+            outliers: OutlierFilter::default(),
             run: Run::default(),
             early_frames: VecDeque::new(),
             video_time: None,
@@ -76,6 +81,9 @@ impl RunSplitter {
 
     /// `now` is in ticks.
     pub fn handle_event(&mut self, event: MediaEvent, now: i64) {
+        if !matches!(event, MediaEvent::Frame(_)) {
+            self.release_outliers();
+        }
         match event {
             MediaEvent::Tracks { video, audio } => {
                 (self.video_id, self.audio_ids) = (video, audio);
@@ -92,18 +100,35 @@ impl RunSplitter {
                     self.needs_key_frame = true;
                 }
             }
-            MediaEvent::Frame(frame) if frame.track.is_video => self.handle_video(frame, now),
-            MediaEvent::Frame(frame) => self.handle_audio(frame, now),
+            MediaEvent::Frame(frame) => {
+                let frames = self.outliers.filter_frame(frame, now);
+                self.handle_frames(frames);
+            }
         }
     }
 
     /// Releases the frames that are still held.
     pub fn finish(&mut self) {
+        self.release_outliers();
         self.start_run();
     }
 
     pub fn poll_event(&mut self) -> Option<RunEvent> {
         self.events.pop_front()
+    }
+
+    fn release_outliers(&mut self) {
+        let frames = self.outliers.release_frames(|_, _| true);
+        self.handle_frames(frames);
+    }
+
+    fn handle_frames(&mut self, frames: Vec<(Frame, i64)>) {
+        for (frame, now) in frames {
+            match frame.track.is_video {
+                true => self.handle_video(frame, now),
+                false => self.handle_audio(frame, now),
+            }
+        }
     }
 
     fn handle_video(&mut self, frame: Frame, now: i64) {

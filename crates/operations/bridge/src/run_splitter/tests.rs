@@ -132,9 +132,24 @@ fn jump_of_the_clock_loses_no_frame_and_keeps_the_synchronization() {
 
 #[test]
 fn single_wrong_timestamp_is_replaced() {
-    let mut frames = build_frames(0..100, 0..100);
-    shift_times(&mut frames, VIDEO, 50..51, 6000);
-    assert_eq!(split_frames(frames), [build_run(0, 0..100, 0..100)]);
+    for (id, index) in [(VIDEO, 50), (VIDEO, 40), (AUDIO, 50)] {
+        for frame_count in [6000, 15, 12, 7, -7, -12, -15, -6000] {
+            let mut frames = build_frames(0..100, 0..100);
+            shift_times(&mut frames, id, index..index + 1, frame_count);
+            let expected_runs = [build_run(0, 0..100, 0..100)];
+            assert_eq!(split_frames(frames), expected_runs, "{id} {frame_count}");
+        }
+    }
+}
+
+#[test]
+fn frame_after_a_step_is_released_although_none_follows() {
+    let mut frames = build_frames(0..51, 0..60);
+    shift_times(&mut frames, VIDEO, 50..51, 12);
+    let mut splitter = create_splitter(false);
+    send_frames(&mut splitter, frames);
+    let events = std::iter::from_fn(|| splitter.poll_event());
+    assert_eq!(events.count(), 1 + 51 + 60);
 }
 
 #[test]
