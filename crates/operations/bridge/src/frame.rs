@@ -25,6 +25,9 @@ pub(crate) struct Track {
 pub(crate) enum FrameType {
     /// Decodes by itself, as all audio does.
     Key,
+    /// An intra picture of H.264 that is not an IDR picture. It begins a segment, but Chromium's decoder
+    /// fails there if later frames name earlier ones.
+    OpenKey,
     /// Begins an intra refresh, so a decoder that starts here has whole pictures some frames later.
     Refresh,
     Dependent,

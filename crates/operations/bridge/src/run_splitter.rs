@@ -48,6 +48,7 @@ pub(crate) struct RunSplitter {
     dependent_ticks: i64,
     /// Frames that the next ones may depend on are missing.
     needs_key_frame: bool,
+    has_reported_open_gop: bool,
     events: VecDeque<RunEvent>,
 }
 
@@ -75,6 +76,7 @@ impl RunSplitter {
             video_time: None,
             dependent_ticks: 0,
             needs_key_frame: false,
+            has_reported_open_gop: false,
             events: VecDeque::new(),
         }
     }
@@ -134,10 +136,20 @@ impl RunSplitter {
     fn handle_video(&mut self, frame: Frame, now: i64) {
         let is_key_frame = frame.decode_time.is_some()
             && match frame.frame_type {
-                FrameType::Key => true,
+                FrameType::Key | FrameType::OpenKey => true,
                 FrameType::Refresh => self.decodes_video,
                 FrameType::Dependent => false,
             };
+        if frame.frame_type == FrameType::OpenKey
+            && !self.decodes_video
+            && !self.has_reported_open_gop
+        {
+            self.has_reported_open_gop = true;
+            tracing::warn!(
+                "the H.264 video has open GOPs, at which Chromium may be unable to start; \
+                 set the sender to closed GOPs, or add --ladder"
+            );
+        }
         let is_known = self.run.tracks.contains(&frame.track);
         self.check_key_frames(&frame, is_key_frame || (is_known && self.decodes_video));
         if !is_key_frame {

@@ -80,6 +80,7 @@ impl VideoCodec {
                 .any(|kind| kind == UnitType::SequenceParameters);
         match types.find(|kind| kind.is_slice()) {
             Some(UnitType::KeySlice) => FrameType::Key,
+            Some(UnitType::IntraSlice) if is_marked && self == Self::H264 => FrameType::OpenKey,
             Some(UnitType::IntraSlice) if is_marked => FrameType::Key,
             Some(_) if is_marked => FrameType::Refresh,
             _ => FrameType::Dependent,

@@ -140,7 +140,7 @@ impl FlvReader {
             None => FrameType::Dependent,
         };
         picture.payload[0] = match frame_type {
-            FrameType::Key => AVC_KEY_FRAME_FLAGS,
+            FrameType::Key | FrameType::OpenKey => AVC_KEY_FRAME_FLAGS,
             FrameType::Refresh | FrameType::Dependent => AVC_INTER_FRAME_FLAGS,
         };
         self.emit_frame(

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::*;
+use crate::video::VideoCodec;
 
 const VIDEO: u16 = 1;
 const AUDIO: u16 = 2;
@@ -264,5 +265,20 @@ fn intra_refresh_is_decoded_or_reported() {
         send_frames(&mut splitter, frames);
         assert_eq!(splitter.dependent_ticks > KEY_FRAME_TIMEOUT, !decodes_video);
         assert_eq!(collect_runs(splitter).len(), usize::from(decodes_video));
+    }
+}
+
+#[test]
+fn open_gop_of_h264_is_published_and_reported_unless_it_is_decoded() {
+    let frame_type = VideoCodec::H264.classify_frame(&[b"\x67", b"\x41\x88"], false);
+    for decodes_video in [false, true] {
+        let (mut splitter, mut frames) =
+            (create_splitter(decodes_video), build_frames(0..60, 0..0));
+        for sent in frames.iter_mut().step_by(20) {
+            sent.frame.frame_type = frame_type;
+        }
+        send_frames(&mut splitter, frames);
+        assert_eq!(splitter.has_reported_open_gop, !decodes_video);
+        assert_eq!(collect_runs(splitter), [build_run(0, 0..60, [])]);
     }
 }

@@ -27,6 +27,7 @@ pub(crate) struct Describer {
     /// overstates the rates, so the first complete window replaces it.
     provisional: Option<TrackDefinition>,
     inband_events: Vec<InbandEventStream>,
+    has_reported_open_gop: bool,
     pub fairplay_key_uri: Option<String>,
 }
 
@@ -89,6 +90,16 @@ impl Describer {
             fairplay_key_uri: self.fairplay_key_uri.clone(),
             ..measurement.describe_track(name, declaration, basis)
         };
+        if description.open_gop
+            && description.codecs.starts_with("avc")
+            && !self.has_reported_open_gop
+        {
+            self.has_reported_open_gop = true;
+            tracing::warn!(
+                track = name,
+                "the H.264 video has open GOPs, at which Chromium may be unable to start; set the encoder to closed GOPs"
+            );
+        }
         if measurement.peaks.is_none() && (stored.is_none() || stored == self.provisional.as_ref())
         {
             self.provisional = Some(description.clone());
