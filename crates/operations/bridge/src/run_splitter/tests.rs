@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::*;
+use crate::video::VideoCodec;
 
 const VIDEO: u16 = 1;
 const AUDIO: u16 = 2;
@@ -132,9 +133,24 @@ fn jump_of_the_clock_loses_no_frame_and_keeps_the_synchronization() {
 
 #[test]
 fn single_wrong_timestamp_is_replaced() {
-    let mut frames = build_frames(0..100, 0..100);
-    shift_times(&mut frames, VIDEO, 50..51, 6000);
-    assert_eq!(split_frames(frames), [build_run(0, 0..100, 0..100)]);
+    for (id, index) in [(VIDEO, 50), (VIDEO, 40), (AUDIO, 50)] {
+        for frame_count in [6000, 15, 12, 7, -7, -12, -15, -6000] {
+            let mut frames = build_frames(0..100, 0..100);
+            shift_times(&mut frames, id, index..index + 1, frame_count);
+            let expected_runs = [build_run(0, 0..100, 0..100)];
+            assert_eq!(split_frames(frames), expected_runs, "{id} {frame_count}");
+        }
+    }
+}
+
+#[test]
+fn frame_after_a_step_is_released_although_none_follows() {
+    let mut frames = build_frames(0..51, 0..60);
+    shift_times(&mut frames, VIDEO, 50..51, 12);
+    let mut splitter = create_splitter(false);
+    send_frames(&mut splitter, frames);
+    let events = std::iter::from_fn(|| splitter.poll_event());
+    assert_eq!(events.count(), 1 + 51 + 60);
 }
 
 #[test]
@@ -249,5 +265,20 @@ fn intra_refresh_is_decoded_or_reported() {
         send_frames(&mut splitter, frames);
         assert_eq!(splitter.dependent_ticks > KEY_FRAME_TIMEOUT, !decodes_video);
         assert_eq!(collect_runs(splitter).len(), usize::from(decodes_video));
+    }
+}
+
+#[test]
+fn open_gop_of_h264_is_published_and_reported_unless_it_is_decoded() {
+    let frame_type = VideoCodec::H264.classify_frame(&[b"\x67", b"\x41\x88"], false);
+    for decodes_video in [false, true] {
+        let (mut splitter, mut frames) =
+            (create_splitter(decodes_video), build_frames(0..60, 0..0));
+        for sent in frames.iter_mut().step_by(20) {
+            sent.frame.frame_type = frame_type;
+        }
+        send_frames(&mut splitter, frames);
+        assert_eq!(splitter.has_reported_open_gop, !decodes_video);
+        assert_eq!(collect_runs(splitter), [build_run(0, 0..60, [])]);
     }
 }
