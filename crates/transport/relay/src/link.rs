@@ -306,7 +306,10 @@ impl LinkTask {
                     (feed, is_followed) = (self.forward_feed(control, request).boxed(), true)
                 }
                 Command::CloseFeed => (feed, is_followed) = (std::future::pending().boxed(), false),
-                Command::ReportLateMedia => self.late_media_reports.notify_waiters(),
+                Command::ReportLateMedia => {
+                    self.quic.record_late_media();
+                    self.late_media_reports.notify_waiters();
+                }
                 Command::SetReconnecting(true) => {
                     replacement = self.dial_until_connected(true).boxed()
                 }

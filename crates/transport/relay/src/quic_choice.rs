@@ -11,6 +11,9 @@ pub(crate) const MIN_QUIC_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const MAX_QUIC_DELAY: Duration = Duration::from_secs(300);
 pub(crate) const BACKOFF_FACTOR: u32 = 8;
 
+/// For this long after a failure of QUIC, late parts may be left over from it.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct QuicChoice {
     is_selected: watch::Sender<bool>,
@@ -44,8 +47,42 @@ impl QuicChoice {
         }
     }
 
+    /// Ends the pause if live parts are late on TCP too, so QUIC was not the cause.
+    pub(crate) fn record_late_media(&self) {
+        if !self.is_selected() {
+            (self.pause.lock()).take_if(|(start, _)| start.elapsed() >= CATCH_UP_DURATION);
+        }
+    }
+
     /// Selects TCP until the next report of loss.
     pub(crate) fn reset_selection(&self) {
         self.is_selected.send_replace(false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_grows_only_while_tcp_is_on_time() {
+        for (is_tcp_late, expected_max_pause_s) in [(false, 52), (true, 2)] {
+            let (choice, mut max_pause_s) = (QuicChoice::default(), 0);
+            choice.record_packet_loss();
+            for _ in 0..3 {
+                choice.record_quic_failure();
+                let start = Instant::now();
+                while !choice.record_packet_loss() {
+                    sleep(Duration::from_secs(1)).await;
+                    if is_tcp_late {
+                        choice.record_late_media();
+                    }
+                }
+                max_pause_s = max_pause_s.max(start.elapsed().as_secs());
+            }
+            assert_eq!(max_pause_s, expected_max_pause_s);
+        }
     }
 }
