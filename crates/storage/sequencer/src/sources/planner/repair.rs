@@ -386,10 +386,9 @@ impl Planner<'_> {
         let watermark_us = self.inputs.get_watermark_us(source) - GAP_DELAY_US;
         let recording = tracks.get(&track).map(|(_, recording)| *recording);
         let forwarded_parts = source.tracks.values().filter_map(|other| {
-            let delays_us = recording
-                .and_then(Recording::measure_delay_us)
-                .zip(other.measure_delay_us());
-            let lag_us = delays_us.map_or(0, |(own_us, other_us)| own_us - other_us);
+            let lag_us = recording
+                .and_then(|own| own.measure_lag_us(other))
+                .unwrap_or(0);
             let until_us = watermark_us - lag_us.clamp(0, self.inputs.max_segment_us);
             other.get_predecessor(
                 other

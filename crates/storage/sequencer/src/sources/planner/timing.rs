@@ -316,7 +316,7 @@ impl Source {
         let other_delays_us = other
             .tracks
             .values()
-            .filter_map(Recording::measure_delay_us);
+            .filter_map(|track| track.measure_delay_us(track.parts.len()));
         let Some((own_us, other_us)) = self.measure_steady_delay().zip(other_delays_us.min())
         else {
             return false;
@@ -379,9 +379,15 @@ impl Source {
 }
 
 impl Recording {
-    /// Returns the least difference between arrival and decode time among the newest parts.
-    pub(super) fn measure_delay_us(&self) -> Option<i64> {
-        Some(self.estimate_end_capture(self.parts.len())? - self.parts.back()?.end_us)
+    /// Returns the least difference between arrival and decode time among the last of the first `count` parts.
+    fn measure_delay_us(&self, count: usize) -> Option<i64> {
+        Some(self.estimate_end_capture(count)? - self.get_predecessor(count)?.end_us)
+    }
+
+    /// Returns how much later the newest parts have arrived than those of `other` for the same time.
+    pub(super) fn measure_lag_us(&self, other: &Self) -> Option<i64> {
+        let count = other.find_index_after(self.parts.back()?.start_us);
+        Some(self.measure_delay_us(self.parts.len())? - other.measure_delay_us(count)?)
     }
 
     /// Lists the two latest pauses between requests, newest first.
