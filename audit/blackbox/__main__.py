@@ -22,6 +22,7 @@ from .cases import (
     commands,
     fleet,
     gateway,
+    history,
     ingest,
     joins,
     load,
@@ -37,7 +38,20 @@ from .cluster import PROTOCOLS
 from .runner import CaseFunction, Job, format_name, run_job, select_ports
 from .timed_cases import is_timed
 
-ISOLATED_MODULES = [storage, gateway, load, overload, upgrade, joins, bulk, recovery, upstream, commands, fleet]
+ISOLATED_MODULES = [
+    history,
+    storage,
+    gateway,
+    load,
+    overload,
+    upgrade,
+    joins,
+    bulk,
+    recovery,
+    upstream,
+    commands,
+    fleet,
+]
 SHARED_MODULES = [timeline, playback, ingest]
 PORTS_PER_CLUSTER = 64
 # One for the process that runs the clients and the proxies, and one for the nodes.

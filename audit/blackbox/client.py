@@ -149,7 +149,7 @@ class Http1Client(Client):
         codec = h11.Connection(h11.CLIENT)
         fields = list({"host": self.url.netloc, **headers}.items())
         try:
-            writer.write(codec.send(h11.Request(method=method, target=path, headers=fields)))
+            writer.write(self._encode_head(codec, h11.Request(method=method, target=path, headers=fields)))
             async for chunk in body or iterate_chunks([]):
                 writer.write(codec.send(h11.Data(chunk)))
                 await writer.drain()
@@ -170,6 +170,17 @@ class Http1Client(Client):
                 self._idle.append((reader, writer))
             else:
                 writer.transport.abort()
+
+    def _encode_head(self, codec: h11.Connection, request: h11.Request) -> bytes:
+        return codec.send(request)
+
+
+class Http10Client(Http1Client):
+    protocol = "http/1.0"
+
+    def _encode_head(self, codec: h11.Connection, request: h11.Request) -> bytes:
+        """h11 reads responses of both versions, but writes only HTTP/1.1."""
+        return codec.send(request).replace(b" HTTP/1.1\r\n", b" HTTP/1.0\r\n", 1)
 
 
 class Http2Client(Client):

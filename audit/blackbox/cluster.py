@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from .client import Client, Http1Client, Http2Client, Response
+from .client import Client, Http1Client, Http2Client, Http10Client, Response
 
 PROTOCOLS = ("http1", "http2", "https1")
 
@@ -121,13 +121,19 @@ class Cluster:
         with (self.state_directory / "livetier.toml").open("a") as configuration:
             configuration.write(f"\n{text}\n")
 
+    def add_table_settings(self, table: str, text: str) -> None:
+        """Like `add_settings`, for a `table` that the configuration already has."""
+        path = self.state_directory / "livetier.toml"
+        path.write_text(path.read_text().replace(f"[{table}]\n", f"[{table}]\n{text}\n"))
+
     def connect(self, node: Node, protocol: str = "http1") -> Client:
-        """Returns a new client. `protocol` is one of PROTOCOLS, or "admin"."""
-        url = {"http1": node.http_url, "admin": node.admin_url}.get(protocol, node.url)
+        """Returns a new client. `protocol` is one of PROTOCOLS, "http10" or "admin"."""
+        url = {"http1": node.http_url, "http10": node.http_url, "admin": node.admin_url}.get(protocol, node.url)
         return self.connect_url(url, protocol)
 
     def connect_url(self, url: str, protocol: str = "http1") -> Client:
-        self._clients.append((Http2Client if protocol == "http2" else Http1Client)(url, self.ca_certificate))
+        client_class = {"http2": Http2Client, "http10": Http10Client}.get(protocol, Http1Client)
+        self._clients.append(client_class(url, self.ca_certificate))
         self._clients[-1].repeats_refusals = self.is_untimed
         return self._clients[-1]
 

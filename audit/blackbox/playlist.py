@@ -58,6 +58,14 @@ class MediaPlaylist:
         return (self.segments[-1].msn, len(self.segments[-1].parts) - 1)
 
     @property
+    def next_position(self) -> Position:
+        """The lowest position that is not listed."""
+        if not self.segments:
+            return (int(self.tags.get("MEDIA-SEQUENCE", 0)), 0)
+        last = self.segments[-1]
+        return (last.msn + 1, 0) if last.path else (last.msn, len(last.parts))
+
+    @property
     def ended(self) -> bool:
         return "ENDLIST" in self.tags
 
@@ -100,15 +108,15 @@ def parse_media_playlist(path: str, text: str) -> MediaPlaylist:
     return playlist
 
 
-def find_syntax_errors(playlist: MediaPlaylist) -> list[str]:
-    """Returns the requirements of the HLS specification that `playlist` breaks."""
+def find_syntax_errors(playlist: MediaPlaylist, expects_part: bool = True) -> list[str]:
+    """Returns the requirements of the HLS specification that `playlist` breaks. Only an expected part needs a hint."""
     target_s = int(playlist.tags["TARGETDURATION"])
     part_target_s = float(parse_attributes(playlist.tags.get("PART-INF", "")).get("PART-TARGET", 0))
     control = parse_attributes(playlist.tags.get("SERVER-CONTROL", ""))
     live = not playlist.ended
     requirements = {
         "starts with EXTM3U": playlist.text.startswith("#EXTM3U\n"),
-        "has a hint unless it has ended": live == bool(playlist.hint_path),
+        "has a hint unless it has ended": live == bool(playlist.hint_path) or (live and not expects_part),
         "has CAN-BLOCK-RELOAD": not live or control.get("CAN-BLOCK-RELOAD") == "YES",
         "PART-HOLD-BACK >= 3 part targets": not live or float(control["PART-HOLD-BACK"]) >= 3 * part_target_s - 1e-9,
         "CAN-SKIP-UNTIL >= 6 target durations": float(control.get("CAN-SKIP-UNTIL", "inf")) >= 6 * target_s,

@@ -17,6 +17,7 @@ from .fixture import Case
 CaseFunction = Callable[[Case], Awaitable[None]]
 
 CASE_TIMEOUT_S = 200
+UNTIMED_CASE_TIMEOUT_S = 1200
 CONCURRENT_CASES = 8
 
 _base_port = 0
@@ -81,7 +82,7 @@ async def _run_case(job: Job, function: CaseFunction, cluster: Cluster) -> Resul
     case = Case(cluster, job.program, job.protocol, random.Random(f"{job.seed} {name}"))
     start = time.time()
     try:
-        await asyncio.wait_for(function(case), CASE_TIMEOUT_S)
+        await asyncio.wait_for(function(case), UNTIMED_CASE_TIMEOUT_S if job.is_untimed else CASE_TIMEOUT_S)
     except Exception as error:  # noqa: BLE001 - one case's exception must not end the others
         lines = [frame.lineno for frame in traceback.extract_tb(error.__traceback__) if "/cases/" in frame.filename]
         case.failures.insert(0, f"lines {lines}: {error!r}")

@@ -1,0 +1,1 @@
+"""One scripted broadcast under faults, which is judged on content only."""
