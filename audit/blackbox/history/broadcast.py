@@ -102,6 +102,8 @@ class Broadcast:
             tasks.create_task(players.open_clip(viewers[1], start_over))
         for viewer in viewers:
             viewer.close()
+        for node in self._cluster.nodes:
+            self._case.expect(node.is_running(), f"{node.name} exited during segment {msn}")
 
     def _create_viewer(self, edges: list[Node] | None = None, protocol: str = "", stream_name: str = "") -> Viewer:
         name = stream_name or self._publisher.stream.name
