@@ -85,8 +85,8 @@ def move_after_end(entry: Exchange) -> Exchange:
 
 
 PART, SEGMENT, RANGE = select_request(r"/v1/p\d+"), select_request(r"/v1/s\d+"), select_request(r"/v1/s\d+", 206)
-RELOAD, VIDEO = select_request(r"/v1/dvr.m3u8\?_HLS"), select_after_end(r"/v1/dvr.m3u8$")
-DEAD_AUDIO, MANIFEST = select_after_end(r"/a1/dvr.m3u8$"), select_after_end(r"manifest.mpd$")
+RELOAD, VIDEO = select_request(r"/v1/dvr.m3u8\?_HLS"), select_after_end(r"/v1/.*m3u8$")
+DEAD_AUDIO, MANIFEST = select_after_end(r"/a1/.*m3u8$"), select_after_end(r"manifest.mpd$")
 LIVE_VIDEO, LIVE_MANIFEST = select_during_step(r"/v1/dvr.m3u8$", 10), select_during_step(r"manifest.mpd$", 10)
 LIVE_MASTER, LIVE_DVR = select_during_step(r"master.m3u8$", 10), select_during_step(r"\d/dvr.m3u8$", 10)
 CLIP, DASH_CLIP = select_finished_clip(r"/v1/clip-[\d-]+.m3u8$"), select_finished_clip(r"mpd\?start")
@@ -135,7 +135,7 @@ MUTATIONS = [
     Mutation(Check.HLS_GAP, "a gap that hides media", VIDEO, replace_text("#EXTINF", "#EXT-X-GAP\n#EXTINF")),
     Mutation(Check.HLS_GAP, "an undeclared gap", DEAD_AUDIO, replace_text("#EXT-X-GAP\n", "")),
     Mutation(
-        Check.HLS_GAP, "a gap of text", select_after_end("/t0/dvr"), replace_text("#EXTINF", "#EXT-X-GAP\n#EXTINF")
+        Check.HLS_GAP, "a gap of text", select_after_end("/t0/.*m3u8$"), replace_text("#EXTINF", "#EXT-X-GAP\n#EXTINF")
     ),
     Mutation(Check.HLS_SUBSTITUTE, "no substitute", DEAD_AUDIO, replace_text(r"\n\.\./a0/", "\n#EXT-X-GAP\n")),
     Mutation(Check.HLS_SUBSTITUTE, "video for audio", DEAD_AUDIO, replace_text(r"\n\.\./a0/", "\n../v1/")),

@@ -95,7 +95,7 @@ def check_gap(verdict: Verdict, exchange: Exchange, track: str, source: str, seg
     verdict.require(Check.HLS_GAP, is_declared and segment.gap == (source == track), exchange, f"gap {msn} is wrong")
     is_leading = msn < script.FIRST_MSNS[track]
     is_dead_audio = track[0] == "a" and msn in script.list_dead_numbers(track)
-    if source != track or is_dead_audio or (is_leading and exchange.clip):
+    if source != track or is_dead_audio or (is_leading and "/clip-" in exchange.path):
         is_right = (
             (is_leading or is_dead_audio)
             and source[0] == track[0]
@@ -140,9 +140,10 @@ def check_newest_position(verdict: Verdict, exchange: Exchange, track: str, play
 
 
 def check_span(verdict: Verdict, exchange: Exchange, playlist: MediaPlaylist) -> None:
-    """Checks the first and the last segment of a playlist that is not a clip."""
+    """Checks the first and the last segment of a playlist that was requested without `start`."""
     end = verdict.history.end
-    if exchange.path.endswith("dvr.m3u8"):
+    # An ended stream with an added track links the playlists of a clip.
+    if exchange.path.endswith("dvr.m3u8") or "/clip-" in exchange.path:
         verdict.require_equal(Check.HLS_WINDOW, playlist.tags["MEDIA-SEQUENCE"], "0", exchange)
     if playlist.ended:
         is_right = end.sent < exchange.received and playlist.next_position == (script.SEGMENT_COUNT, 0)
