@@ -96,3 +96,25 @@ standby with rare key frames, so it was undone.
 
 **Cost.** A part has one more field, which is empty without an overlap. Locked encoders whose timestamps are rounded to milliseconds can now get a discontinuity at a switch.
 A hole of a run with two gateways, and a restart that lacks video or audio, wait up to 0.25 s longer.
+
+## Result, and what remains
+
+| Seeds that nobody had debugged against, with run names | Failed | With wrong media |
+|---|---|---|
+| 40,000 from 4,000,000,000, before these fixes | 28 | 11 |
+| 30,000 from 5,400,000,000, and 20,000 without irregularities from 130,000,000, before the last change | 10 | 2 |
+| 30,000 from 5,500,000,000, and 20,000 from 140,000,000 | 9 | 3 |
+
+None of those 100,000 loses a confirmed sample, or publishes a sample twice or out of order within its run. Each further sample of seeds has had new causes, so the rest is
+not a few bugs. Two of the 19 pass on the earlier code (5400028680 and 5500021285), and resume late. All are in `known_failures_with_run_names_pass`.
+
+| Seeds | What happens |
+|---|---|
+| 130003687 | A locked run's backlog arrives 8 s late, and two of its requests agree by chance. Its clock then counts as wrong, and it repeats 6 s. |
+| 2000003538, 5400005527 | Holes hide that a run was steady, so a standby on its gateway is replayed as a restart. |
+| 5300025383 | A rendition whose requests are late on both sides of a step back is shifted 2 s less than the others. |
+| 5100027262 | With a reused name and the random planner, a sample is published twice, because the numbers of that source have no order. |
+| 5500020100 | A crash loses one unconfirmed frame whose time an overlap covers, so the skip is not declared. |
+| 5300008947, 5500015224, 5500016864 | A skip's discontinuity comes late. The cause is not traced for all three. |
+| 2100012415, 5000027277 | A fragment waits in memory at a step, and a crash then loses it. It has had no reply. |
+| 4000028765, 5400028680 | A standby with more tracks uploads whole segments and trails the published run, so the handover waits for up to two segments. |

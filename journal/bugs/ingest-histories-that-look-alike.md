@@ -12,5 +12,8 @@ A model went through what remains of these. In each row, the deciding node has h
 | J8 | The published encoder has died. | Its request is late. | The switch waits for the takeover delay. The standby's next key frame can then be a segment away, and its previous one repeats media. |
 | G78 | A run's last request is late, and its timestamps jump by 3 s (1100000722). | Its source pauses for 3 s, and a standby starts meanwhile. | The next run counts as a standby. |
 
+Of the simulation's exemptions, the two around a silent track have a pair: a track that is late equals one that is dead until it returns, and its gaps cannot wait. They begin
+after 4 s of silence and the gaps after 6 s, so they exempt somewhat more than that pair needs. Media that expires while its gateway is cut off has none. The window simply ends first.
+
 There is no such pair for the [known faults](../../docs/encoders.md#known-faults) of G4: the simulation proves and exempts the sequences that cannot be told apart, so those that
 fail could have been refused. KB10's remainder has one, which the [gateway's page](../../docs/gateway.md#requests-that-cannot-be-told-apart) gives.

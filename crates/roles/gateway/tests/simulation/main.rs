@@ -274,11 +274,14 @@ fn log_keeps_the_sources_of_a_run_in_order_under_any_planner() {
 }
 
 #[test]
-#[ignore = "these seeds leave media unpublished, or resume late: see G78 and G84 in docs/known-issues.md"]
+#[ignore = "these seeds repeat or skip media, leave it unpublished, or resume late: see G78 and G84 in docs/known-issues.md"]
 fn known_failures_with_run_names_pass() {
     assert_named_seeds_pass(&[
         7_008_599,
         98_000_019,
+        130_003_687,
+        130_009_647,
+        130_010_857,
         1_100_000_722,
         2_000_003_538,
         2_000_004_025,
@@ -312,6 +315,22 @@ fn known_failures_with_run_names_pass() {
         5_300_022_032,
         5_300_024_049,
         5_300_025_383,
+        5_400_001_532,
+        5_400_005_180,
+        5_400_005_527,
+        5_400_009_417,
+        5_400_009_905,
+        5_400_019_161,
+        5_400_028_680,
+        5_500_005_403,
+        5_500_006_320,
+        5_500_011_979,
+        5_500_015_224,
+        5_500_016_864,
+        5_500_020_052,
+        5_500_020_100,
+        5_500_021_285,
+        5_500_023_058,
     ]);
 }
 
