@@ -22,4 +22,7 @@ here the relay also receives 1.5 Gbit/s.
 One run of `shield-overload` with 50 late viewers refused none of them, but its segments are small. The rule should also
 require that the process has no idle CPU time, which nothing measures yet.
 
+**On three shared cores** with 18% steal time, the whole cluster and the fleet use 2.3 of them, and 59 to 86% of 700 rewinders never stall. None of 300 stalled in six runs.
+AES-GCM takes 47% of the relay's thread, and nothing else over 5%, so no waste was found to remove.
+
 **Test:** `tests/cases/run E9`.

@@ -68,6 +68,7 @@ async fn held_dash_reload_takes_no_turn_until_its_timeout() {
     );
     send_request(&mut playback, 0, 1, &file);
     while !playback.edge.serve_turn() {
+        assert!(read_clock() < start + Duration::from_secs(10));
         playback.advance_time(10).await;
     }
     assert_eq!(take_statuses(&mut playback), [(0, 200)]);
