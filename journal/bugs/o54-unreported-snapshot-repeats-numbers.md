@@ -37,3 +37,14 @@ is the only one that runs.
 `simulation/restores/confirmations.rs` of the origin,
 `restarted_shield_states_the_prefix_of_a_running_edge_until_it_is_confirmed` and
 `restore_that_nothing_shows_changes_the_playlist_urls`.
+
+## A cache that was cut off
+
+A model fixer showed that remainder on real processes (`kind=cut_off`). Such a cache lacks records that the restored disks have, whereas one that has run
+through a power cut lacks only those that were in transit. So a cache now confirms only if it lacks at most as many records as 3 s of the live
+streams have parts. The test is `cache_that_was_cut_off_before_the_last_parts_confirms_nothing`.
+
+If every running cache was cut off for longer before a real power cut, the streams now get new epochs too. Their viewers have stalled by then.
+
+No fix is left for a cache that was cut off within those 3 s before the snapshot. If the cut and the snapshot coincide, every disk and every running process has the
+same state as after a power cut at that instant, which must keep the URLs.

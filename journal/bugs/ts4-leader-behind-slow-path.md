@@ -27,11 +27,18 @@ The case is `publisher_moves_to_leader_behind_slow_link.py`, with a dev build on
 | To the leader, 400 kB/s | 160 and 180 ms |
 | To the first origin, 100 kB/s | 236 ms |
 
-`leader_behind_a_slow_path_is_left` models the links in virtual time. Without trials, a request takes 12 s.
+`leader_behind_a_slow_path_is_left_also_if_a_second_path_is_slow` models the links in virtual time. Without trials, a request takes 12 s.
 
 ## Cost
 
 Trials that lose add up to a sixteenth to the bytes on a slow uplink, plus one body, which is large after an outage. IN11's case passes. Its harder variant, with 4.5 Mbit/s and a pause of 10 s,
 sent 2 MB more and had no backlog after 40 s instead of 25 s (one run each).
 
-A trial goes to the next origin in turn. If the paths to two origins are slow, the third may not be tried. That was not tested.
+## Two slow paths
+
+Each trial went to the next origin in turn, so the third was never tried. A trial now goes to the origin whose last lost one is the oldest. The model and
+the case (`fast=origin-3`) cover that.
+
+Each lost trial must still be repaid. If the fast origin was paused during its trial, and a batch of 16 parts then loses at the slow one, the model's
+requests still take 21 s after 90 s. Repaying only after both origins have lost fixed that, but a backlog on a saturated uplink then no longer drained in
+time, with a factor of 16 or of 32. So that variant was dropped.

@@ -3,7 +3,8 @@
 Promise: docs/encoders.md: a publisher or gateway retries at the next origin after 60 ms of silence or three times the
 median latency; players get each part within about 1 s.
 Trigger: origin-1, which the publisher uses first, is a follower. Only the link from the publisher to the leader is
-limited, to `bytes_per_s=` (100,000), under a ladder of 3.5 Mbit/s. `target=origin-1` limits that link instead.
+limited, to `bytes_per_s=` (100,000), under a ladder of 3.5 Mbit/s. `target=origin-1` limits that link instead,
+and `fast=origin-3` the links to the other two origins.
 Expected: every part is acknowledged within 1 s of its scheduled time. `--control` limits no link.
 """
 
@@ -27,7 +28,9 @@ async def run_scenario(cluster):
     require_condition(leader != "origin-1", "origin-1 stays the leader")
     if not IS_CONTROL:
         # The publisher uses the configuration of gateway-1, and so its proxies.
-        cluster.set_links(["gateway-1"], [get_option("target", leader)], bytes_per_s=get_option("bytes_per_s", 100_000))
+        fast_origin = get_option("fast", "")
+        targets = set(cluster.origins) - {fast_origin} if fast_origin else {get_option("target", leader)}
+        cluster.set_links(["gateway-1"], sorted(targets), bytes_per_s=get_option("bytes_per_s", 100_000))
     command = [BINARY, "publish", "--config", cluster.get_config_path("gateway-1"), "--stream", "match", "--json"]
     process = cluster.start_process("publish", [*command, "--duration", "20", "--video-kbps", "400,3000"])
     await asyncio.to_thread(process.wait, 90)

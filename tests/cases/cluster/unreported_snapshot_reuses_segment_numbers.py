@@ -4,6 +4,7 @@ Promise: a rendition's number has one body, and a player's numbers never go back
 Trigger: all nodes stop. The origins' volumes are restored from snapshots that lack 12 parts, on rebooted machines, and without the
 file `restored`. The shield and the edge start again with their disks, and the encoder continues.
 Expected: the playlist's URL gets an error, or each number that it listed earlier has the same bytes.
+`kind=cut_off`: a second edge is paused 18 parts before the snapshots, and resumes after the restore.
 --control: the operator creates the file `restored`.
 """
 
@@ -13,11 +14,13 @@ import shutil
 
 from support.client import require_success
 from support.cluster import Cluster
-from support.environment import IS_CONTROL, log_event
+from support.environment import IS_CONTROL, get_option, log_event
 from support.playlist import parse_playlist
 from support.procedures import list_position_files
 from support.runner import run_case
 from support.writers import PartWriter
+
+PAUSED_EDGES = ["edge-2"] if get_option("kind", "") == "cut_off" else []
 
 
 async def read_segments(cluster, directory: str) -> dict[int, bytes]:
@@ -34,6 +37,10 @@ async def run_scenario(cluster) -> None:
     stream = await PartWriter(cluster, "final").create_stream()
     require_success(await stream.post_batch(12, 1000), "the first batch")
     await asyncio.sleep(1)
+    for name in PAUSED_EDGES:
+        cluster.pause_node(name)
+        require_success(await stream.post_batch(18, 1000), "the batch that the edge misses")
+        await asyncio.sleep(1)
     for name in cluster.origins:
         cluster.pause_node(name)
     for name in cluster.origins:
@@ -43,10 +50,11 @@ async def run_scenario(cluster) -> None:
     require_success(await stream.post_batch(12, 1000), "the second batch")
     await asyncio.sleep(1)
     earlier_segments = await read_segments(cluster, stream.get_track_path())
-    if len(earlier_segments) != 4:
-        raise RuntimeError(f"the playlist has the segments {list(earlier_segments)}, expected 4")
+    if max(earlier_segments) != 3 + 3 * len(PAUSED_EDGES):
+        raise RuntimeError(f"the playlist has the unexpected segments {list(earlier_segments)}")
     position_files = [path for name in cluster.origins for path in list_position_files(cluster, name)]
-    for name in cluster.names:
+    restarted_names = [name for name in cluster.names if name not in PAUSED_EDGES]
+    for name in restarted_names:
         cluster.kill_node(name, is_quiet=True)
     for path in position_files:
         os.remove(path)
@@ -59,8 +67,10 @@ async def run_scenario(cluster) -> None:
         shutil.copytree(snapshot, directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("stamp.v2"))
         if IS_CONTROL:
             (directory / "restored").touch()
-    for name in cluster.names:
+    for name in restarted_names:
         cluster.start_node(name)
+    for name in PAUSED_EDGES:
+        cluster.resume_node(name)
     if not await cluster.wait_until_ready(cluster.names, 30):
         raise RuntimeError("the cluster is not ready after the restore")
     track = (await stream.fetch_state())["tracks"][0]
@@ -74,4 +84,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_case(run_scenario, Cluster(shield_count=1, edge_count=1))
+    run_case(run_scenario, Cluster(shield_count=1, edge_count=1 + len(PAUSED_EDGES)))

@@ -167,6 +167,8 @@ impl Connection {
             .http2()
             .timer(TokioTimer::new())
             .max_concurrent_streams(self.limits.max_streams)
+            // A client that cancels its requests to a busy server would otherwise lose the connection.
+            .max_pending_accept_reset_streams(self.limits.max_streams as usize)
             .max_header_list_size(self.limits.max_header_bytes)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);

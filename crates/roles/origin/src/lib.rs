@@ -30,8 +30,8 @@ use confirmation::RefusedProbes;
 use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use ingest::StreamAdmission;
 pub use ingest::{FORCE_RECOVERY_PATH, RUNNING_ORIGINS_HEADER};
+use ingest::{StreamAdmission, StreamRanks};
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
@@ -93,6 +93,7 @@ struct Origin {
     log: ReplicatedLog,
     parts: LocalParts,
     admission: StreamAdmission,
+    ranks: StreamRanks,
     batcher: WriteBatcher,
     repairs: RepairQueue,
     peers: Peers,
@@ -146,6 +147,7 @@ impl Origin {
             log,
             parts: LocalParts::new(store),
             admission: StreamAdmission::default(),
+            ranks: StreamRanks::default(),
             batcher: WriteBatcher::default(),
             repairs: RepairQueue::default(),
             peers,
@@ -183,7 +185,7 @@ impl Origin {
         receiver
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 10] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 11] {
         [
             peers::stream_messages(self.clone()).boxed(),
             log::pack_pages(self.clone()).boxed(),
@@ -193,6 +195,7 @@ impl Origin {
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),
             clock::share_cluster_time(self.clone()).boxed(),
+            ingest::rank_streams(self.clone()).boxed(),
             planner::run_planner(self.clone()).boxed(),
             status::update_readiness(self.clone()).boxed(),
         ]

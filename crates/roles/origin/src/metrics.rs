@@ -46,7 +46,7 @@ impl Metrics {
             shed_uploads: register_default(
                 context,
                 "shed_uploads",
-                "Uploads refused for lack of memory",
+                "Uploads refused for lack of memory, or in favour of older streams",
             ),
             acknowledgement_seconds: context.register_metric(
                 "origin_acknowledgement_seconds",

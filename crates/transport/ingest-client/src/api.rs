@@ -82,6 +82,8 @@ pub enum ConflictReason {
     OtherEpoch,
     /// Comes with 503. The client repeats such a request by itself.
     StaleRequest,
+    /// Comes with 503 from an origin that serves older streams first, or with 403.
+    OverCapacity,
     #[default]
     #[serde(other)]
     Unspecified,

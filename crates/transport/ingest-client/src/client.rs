@@ -385,6 +385,14 @@ impl IngestClient {
                 Ok(reply) if reply.is_stale() => {
                     attempts.push(spawn_attempt(origin));
                 }
+                Ok(reply) if reply.is_shed() && start_time.elapsed() >= timeout => {
+                    let (origin, cause) = (&endpoints.origins[origin], reply.parse_error().error);
+                    return Err(IngestError::Unavailable(format!(
+                        "{origin}: {}: {cause}",
+                        reply.status
+                    )));
+                }
+                Ok(reply) if reply.is_shed() => schedule.handle_overload(origin, Instant::now()),
                 // An origin may have missed a change of tokens, so only a majority's 401 is final.
                 Ok(reply)
                     if reply.status == StatusCode::UNAUTHORIZED
@@ -548,7 +556,7 @@ impl IngestClient {
         }
         let is_final = !status.is_server_error() && !matches!(status.as_u16(), 408 | 429);
         anyhow::ensure!(
-            is_final || reply.is_stale(),
+            is_final || reply.is_stale() || reply.is_shed(),
             "{status}: {}",
             reply.parse_error().error
         );

@@ -169,6 +169,11 @@ impl Reply {
             && self.parse_error().reason == ConflictReason::StaleRequest
     }
 
+    pub fn is_shed(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+            && self.parse_error().reason == ConflictReason::OverCapacity
+    }
+
     pub fn list_locations(&self) -> Vec<String> {
         #[derive(Default, Deserialize)]
         struct BatchBody {

@@ -11,6 +11,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Each attempt takes capacity from the streams that an overloaded origin serves.
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Also the timeout of a probe.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const LATENCY_SAMPLE_COUNT: usize = 64;
@@ -43,6 +45,8 @@ pub(crate) struct OriginHistory {
     pub transfers: TransferHistory,
     /// The bytes that remain to be delivered before the next trial hedge.
     trial_debt_bytes: u64,
+    /// The start of each origin's latest trial hedge, unless it has won.
+    trial_times: BTreeMap<usize, Instant>,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -85,6 +89,7 @@ impl OriginHistory {
             attempt_counts: BTreeMap::new(),
             transfers: TransferHistory::default(),
             trial_debt_bytes: 0,
+            trial_times: BTreeMap::new(),
         }
     }
 
@@ -105,8 +110,14 @@ impl OriginHistory {
         if is_trial && self.trial_debt_bytes > 0 {
             return None;
         }
+        if is_trial {
+            // The path to the next origin may be slow too.
+            (schedule.idle_origins)
+                .sort_by_key(|(origin, time)| (now.max(*time), self.trial_times.get(origin)));
+        }
         let origin = schedule.start_attempt(now);
         if is_trial {
+            self.trial_times.insert(origin, now);
             schedule.trial_origin = Some(origin);
             self.trial_debt_bytes = TRIAL_COST_FACTOR * body_bytes;
         }
@@ -126,6 +137,9 @@ impl OriginHistory {
         let duration = latency.saturating_sub(self.get_min_latency());
         self.transfers.record_delivery(origin, sizes, duration);
         let has_trial_won = schedule.trial_origin == Some(origin);
+        if has_trial_won {
+            self.trial_times.remove(&origin);
+        }
         let repaid_bytes = body_bytes * if has_trial_won { TRIAL_COST_FACTOR } else { 1 };
         self.trial_debt_bytes = self.trial_debt_bytes.saturating_sub(repaid_bytes);
         schedule.initial_bytes.len() > 1
@@ -297,6 +311,13 @@ impl HedgeSchedule {
         self.skip_hedge_delay(now);
     }
 
+    /// Delays the next attempt, to any origin, because all three carry the load of each upload. The
+    /// delay doubles with each refusal.
+    pub fn handle_overload(&mut self, origin: usize, now: Instant) {
+        self.handle_failure(origin, now);
+        self.hedge_time = now + (now - self.start_time).max(OVERLOAD_RETRY_DELAY);
+    }
+
     /// Makes the next origin due at once, after an attempt whose origin is not tried again.
     pub fn skip_hedge_delay(&mut self, now: Instant) {
         (self.hedge_time, self.first_attempt, self.latest_attempt) = (now, None, None);
@@ -352,6 +373,19 @@ mod tests {
             schedule.handle_failure(origin, now);
         }
         assert_eq!(schedule.next_attempt_time(), Some(now + MIN_RETRY_DELAY));
+    }
+
+    #[test]
+    fn overload_delays_the_attempt_at_the_next_origin() {
+        let now = Instant::now();
+        let mut schedule = OriginHistory::new().create_schedule(3, now);
+        let origin = schedule.start_attempt(now);
+        schedule.handle_overload(origin, now);
+        assert_eq!(
+            schedule.next_attempt_time(),
+            Some(now + OVERLOAD_RETRY_DELAY)
+        );
+        assert_ne!(schedule.start_attempt(now + OVERLOAD_RETRY_DELAY), origin);
     }
 
     #[test]
@@ -419,16 +453,17 @@ mod tests {
 
     /// Sends three parts a second of tracks with `part_bytes`, one request at a time for each, over a
     /// link that all attempts share equally. `is_paused` tells whether an origin reads nothing at a
-    /// second. The path to origin 0 is limited to `path_factor` times the ladder. Returns the longest
-    /// request in the last 10 s, and the largest backlog in parts then.
+    /// second. The path to each origin is limited to its `path_factors` times the ladder. Returns the
+    /// longest request in the last 10 s, and the largest backlog in parts then.
     fn run_link_model(
         part_bytes: &[u64],
-        (link_factor, path_factor): (f64, f64),
+        (link_factor, path_factors): (f64, [f64; 3]),
         is_paused: impl Fn(usize, u64) -> bool,
     ) -> (Duration, u64) {
         let step_bytes = 3.0 * part_bytes.iter().sum::<u64>() as f64 * STEP.as_secs_f64();
         let (mut history, start) = (OriginHistory::new(), Instant::now());
-        history.preferred = usize::from(path_factor.is_finite());
+        let has_slow_leader = path_factors[0].is_finite();
+        history.preferred = usize::from(has_slow_leader);
         let mut tracks = Vec::from_iter(part_bytes.iter().map(|&bytes| (bytes, 0, None)));
         let (mut max_latency, mut max_backlog) = (Duration::ZERO, 0);
         for elapsed in (0..20_000).map(|index| index * STEP) {
@@ -441,14 +476,12 @@ mod tests {
             let attempts = requests.flat_map(|request: &mut ModelRequest| &mut request.attempts);
             let attempts = Vec::from_iter(attempts.filter(|(origin, ..)| is_running(*origin)));
             let link_share = link_factor / attempts.len() as f64;
-            let path_share =
-                path_factor / attempts.iter().filter(|entry| entry.0 == 0).count() as f64;
+            let path_shares = [0, 1, 2].map(|origin| {
+                path_factors[origin]
+                    / attempts.iter().filter(|entry| entry.0 == origin).count() as f64
+            });
             for (origin, _, unsent_bytes) in attempts {
-                let share = if *origin == 0 {
-                    link_share.min(path_share)
-                } else {
-                    link_share
-                };
+                let share = link_share.min(path_shares[*origin]);
                 *unsent_bytes = unsent_bytes.saturating_sub((share * step_bytes) as u64);
             }
             for (bytes, sent_count, slot) in &mut tracks {
@@ -475,7 +508,7 @@ mod tests {
                     history.record_delivery(schedule, (origin, now - time), body_bytes);
                     history.transfers.pending_bytes -= body_bytes;
                     // With a limited path, every reply of another origin names origin 0 as the leader.
-                    let leader = (path_factor.is_finite() && origin != 0).then_some(0);
+                    let leader = (has_slow_leader && origin != 0).then_some(0);
                     history.update_preferred_origin((request.attempts[0].0, origin), leader, now);
                     *sent_count += request.part_count;
                     *slot = None;
@@ -494,23 +527,25 @@ mod tests {
         for part_bytes in [&ladder[..], &[100_000], &ladder.repeat(10)] {
             for outage_s in [10..13, 10..30, 0..20] {
                 let is_paused = |_, time_s| outage_s.contains(&time_s);
-                let (_, backlog) = run_link_model(part_bytes, (1.5, f64::INFINITY), is_paused);
+                let (_, backlog) = run_link_model(part_bytes, (1.5, [f64::INFINITY; 3]), is_paused);
                 assert!(backlog <= 2, "{backlog} parts after {outage_s:?}");
             }
         }
     }
 
     #[test]
-    fn leader_behind_a_slow_path_is_left() {
+    fn leader_behind_a_slow_path_is_left_also_if_a_second_path_is_slow() {
         for part_bytes in [&[125_000, 17_000, 5_000][..], &[100_000]] {
             for path_factor in [0.05, 0.25, 0.5, 0.9, 1.5] {
                 // After a pause of the followers, the rate has been measured only at the leader.
-                for pause_s in [0, 3] {
+                for (pause_s, slow_origin) in [(0, 0), (3, 0), (0, 1), (0, 2)] {
                     let is_paused = |origin, time_s| origin != 0 && time_s < pause_s;
-                    let (latency, _) = run_link_model(part_bytes, (30.0, path_factor), is_paused);
+                    let mut path_factors = [path_factor, f64::INFINITY, f64::INFINITY];
+                    path_factors[slow_origin] = path_factor;
+                    let (latency, _) = run_link_model(part_bytes, (30.0, path_factors), is_paused);
                     assert!(
                         latency < 2 * MIN_HEDGE_DELAY,
-                        "{latency:?} at path_factor {path_factor}"
+                        "{latency:?} with {path_factors:?}, {part_bytes:?} and {pause_s}"
                     );
                 }
             }
@@ -520,8 +555,11 @@ mod tests {
     #[test]
     fn paused_origin_on_a_fast_link_delays_no_request_for_long() {
         let is_paused = |origin, time_s| origin == 0 && time_s >= 95;
-        let (latency, _) =
-            run_link_model(&[330_000, 120_000, 5_000], (30.0, f64::INFINITY), is_paused);
+        let (latency, _) = run_link_model(
+            &[330_000, 120_000, 5_000],
+            (30.0, [f64::INFINITY; 3]),
+            is_paused,
+        );
         assert!(
             (MIN_HEDGE_DELAY..2 * MIN_HEDGE_DELAY).contains(&latency),
             "{latency:?}"

@@ -95,21 +95,27 @@ def create_video_stream(client: BlockingClient, name: str, track_count=1, window
         send_with_retries(client, f"/v1/streams/{name}/tracks/{track['name']}/init", "PUT", os.urandom(700))
 
 
-def fill_streams(cluster: Cluster, stream_count: int, duration_s: int, track_count=7) -> None:
+def fill_streams(cluster: Cluster, stream_count: int, duration_s: int, track_count=7, window_s=7200) -> None:
     """Writes `duration_s` of 8-byte parts into each stream, in batches. All parts have the same bytes."""
     batch_part_count, part_count = 252, 3 * duration_s
 
     def fill_stream(index: int) -> None:
         client, name = BlockingClient(cluster, cluster.origins[index % 3]), f"filled-{index + 1}"
-        create_video_stream(client, name, track_count)
+        create_video_stream(client, name, track_count, window_s)
+        clients = [client] + [BlockingClient(cluster, cluster.origins[0]) for _ in range(1, 12 // stream_count)]
+
+        def post_batches(first_track: int, body: bytes) -> None:
+            for track in range(first_track, track_count, len(clients)):
+                send_with_retries(clients[first_track], f"/v1/streams/{name}/tracks/v{track}/parts", "POST", body)
+
         for start in range(0, part_count, batch_part_count):
             heads = [
                 f"{format_part_query(position)} 8\n".encode()
                 for position in range(start, min(part_count, start + batch_part_count))
             ]
             body = b"".join(head + bytes(8) for head in heads)
-            for track in range(track_count):
-                send_with_retries(client, f"/v1/streams/{name}/tracks/v{track}/parts", "POST", body)
+            with ThreadPoolExecutor(len(clients)) as executor:
+                list(executor.map(post_batches, range(len(clients)), [body] * len(clients)))
 
     with ThreadPoolExecutor(12) as executor:
         list(executor.map(fill_stream, range(stream_count)))

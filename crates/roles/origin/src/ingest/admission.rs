@@ -48,10 +48,8 @@ impl StreamAdmission {
             return Ok(());
         }
         let is_running = |other: &&Stream| {
-            let progress = sequencer.get_progress(other.epoch);
-            let is_active = progress
-                .is_some_and(|progress| Duration::from_millis(progress.idle_ms) < MAX_IDLE_TIME);
-            !other.ended && (admitted.contains_key(&other.epoch) || (is_active && has_parts(other)))
+            !other.ended
+                && (admitted.contains_key(&other.epoch) || has_recent_parts(sequencer, other))
         };
         let running = Vec::from_iter(sequencer.timeline().streams().filter(is_running));
         let parts_per_s: f64 = running.iter().copied().map(compute_part_rate).sum();
@@ -86,11 +84,17 @@ impl StreamAdmission {
     }
 }
 
+pub(super) fn has_recent_parts(sequencer: &Sequencer, stream: &Stream) -> bool {
+    let progress = sequencer.get_progress(stream.epoch);
+    progress.is_some_and(|progress| Duration::from_millis(progress.idle_ms) < MAX_IDLE_TIME)
+        && has_parts(stream)
+}
+
 fn has_parts(stream: &Stream) -> bool {
     (stream.tracks.iter()).any(|track| track.part_indices().end > 0)
 }
 
-fn compute_part_rate(stream: &Stream) -> f64 {
+pub(crate) fn compute_part_rate(stream: &Stream) -> f64 {
     stream.iter_media_tracks().count() as f64 / stream.definition.part_target_s
 }
 

@@ -18,8 +18,12 @@ use super::error::IngestError;
 const BUDGET_BYTES: usize = 96 << 20;
 /// A larger body must leave a third of the budget free, for the small parts of other streams.
 const SMALL_BODY_BYTES: usize = 2 << 20;
+/// The uploads that wait for their turn leave the remainder to those of older streams.
+pub(super) const MAX_WAITING_BYTES: usize = BUDGET_BYTES / 2;
+/// The newest stream leaves this much of the budget free, and the others less in proportion to their rank.
+const SENIORITY_RESERVE_BYTES: usize = BUDGET_BYTES / 4;
 /// What a request costs before its first byte. It limits the number of requests in progress.
-const REQUEST_BYTES: usize = 16 << 10;
+pub(super) const REQUEST_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A request that finds no memory evicts the bodies that have been arriving for this long. So slow
 /// clients cannot keep the memory from fast ones.
@@ -37,6 +41,8 @@ pub(super) struct UploadBody {
     /// `None` once the body has ended.
     chunks: Option<BodyDataStream>,
     declared_bytes: u64,
+    /// What this body must leave free.
+    min_free_bytes: usize,
     budget: UploadBudget,
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -63,9 +69,15 @@ impl UploadBody {
         Self {
             declared_bytes,
             chunks: (!body.is_end_stream()).then(|| body.into_data_stream()),
+            min_free_bytes: 0,
             budget,
             permit: None,
         }
+    }
+
+    /// Leaves memory for the `older_share` of the streams that have run for longer than this body's.
+    pub fn set_older_share(&mut self, older_share: f64) {
+        self.min_free_bytes = (SENIORITY_RESERVE_BYTES as f64 * older_share) as usize;
     }
 
     /// Returns the whole body. It counts against the budget until `self` is dropped.
@@ -112,13 +124,17 @@ impl UploadBody {
     fn reserve_memory(&mut self, body_bytes: usize) -> Result<(), IngestError> {
         let held_bytes = self.permit.as_ref().map_or(0, |held| held.num_permits());
         let added_bytes = (REQUEST_BYTES + body_bytes).saturating_sub(held_bytes);
-        let is_large = body_bytes > SMALL_BODY_BYTES && added_bytes > 0;
+        let min_free_bytes = match body_bytes > SMALL_BODY_BYTES {
+            true => BUDGET_BYTES / 3,
+            false => self.min_free_bytes,
+        };
         let memory = &self.budget.memory;
         let permit = memory
             .clone()
             .try_acquire_many_owned(added_bytes as u32)
             .ok();
-        let permit = permit.filter(|_| !is_large || memory.available_permits() >= BUDGET_BYTES / 3);
+        let permit =
+            permit.filter(|_| added_bytes == 0 || memory.available_permits() >= min_free_bytes);
         match (permit, &mut self.permit) {
             (Some(permit), Some(held)) => held.merge(permit),
             (Some(permit), None) => self.permit = Some(permit),
@@ -181,6 +197,23 @@ mod tests {
             Err(IngestError::Overloaded)
         ));
         assert!(read_body(large_bytes).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn newest_streams_leave_memory_for_older_ones() {
+        let (budget, mut bodies) = (UploadBudget::default(), Vec::new());
+        for older_share in [1.0, 0.5, 0.0] {
+            let previous_count = bodies.len();
+            loop {
+                let mut body = UploadBody::new(vec![0; 1 << 20].into(), 1 << 20, budget.clone());
+                body.set_older_share(older_share);
+                if body.read_bytes(usize::MAX).await.is_err() {
+                    break;
+                }
+                bodies.push(body);
+            }
+            assert!(bodies.len() > previous_count + 10);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -30,6 +30,8 @@ pub(super) enum IngestError {
     OverCapacity(#[from] CapacityError),
     #[error("the memory for uploads is exhausted")]
     Overloaded,
+    #[error("the origins are overloaded, and serve the streams that have run for longer first")]
+    Shed,
     #[error("no quorum of origins answered in time, so the outcome is unknown")]
     NoQuorum,
     #[error("fewer than 2 origins stored the part: {0}")]
@@ -80,6 +82,7 @@ impl IngestError {
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
             Self::NotStored(_)
             | Self::Overloaded
+            | Self::Shed
             | Self::NoQuorum
             | Self::Backlog(_)
             | Self::Rejected(Rejection::StaleRequest) => StatusCode::SERVICE_UNAVAILABLE,
@@ -116,7 +119,7 @@ impl IntoResponse for IngestError {
             Self::Rejected(Rejection::PreconditionRequired(..)) => {
                 body["reason"] = json!("precondition_required")
             }
-            Self::OverCapacity(_) => body["reason"] = json!("over_capacity"),
+            Self::OverCapacity(_) | Self::Shed => body["reason"] = json!("over_capacity"),
             _ => {}
         }
         let mut response = (self.get_status(), message, Json(body)).into_response();

@@ -12,13 +12,15 @@ mod parts;
 mod recordings;
 mod recovery;
 mod request;
+mod scheduler;
+mod seniority;
 mod streams;
 mod text;
 mod window;
 
 use std::sync::Arc;
 
-pub(crate) use admission::StreamAdmission;
+pub(crate) use admission::{StreamAdmission, compute_part_rate};
 use axum::{
     Router,
     extract::{Request, State},
@@ -32,6 +34,8 @@ use http::{HeaderValue, Method, StatusCode, Uri};
 use livetier_node::build_error_response;
 pub use recovery::{FORCE_RECOVERY_PATH, RUNNING_ORIGINS_HEADER};
 use request::REVISION_HEADER;
+use scheduler::UploadScheduler;
+pub(crate) use seniority::{StreamRanks, rank_streams};
 
 use crate::Origin;
 
@@ -41,6 +45,7 @@ const LEADER_HEADER: &str = "livetier-leader";
 struct IngestState {
     origin: Arc<Origin>,
     budget: UploadBudget,
+    scheduler: Arc<UploadScheduler>,
     /// Limits the rendering of stream lists to one thread.
     list_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -124,6 +129,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .with_state(IngestState {
             origin,
             budget: UploadBudget::default(),
+            scheduler: Arc::new(UploadScheduler::new(body::MAX_WAITING_BYTES)),
             list_lock: Arc::default(),
         })
 }

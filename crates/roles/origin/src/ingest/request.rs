@@ -10,7 +10,12 @@ use livetier_sequencer::{Command, Outcome, Precondition};
 use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
 
-use super::{IngestState, body::UploadBody, error::IngestError};
+use super::{
+    IngestState,
+    body::{REQUEST_BYTES, UploadBody},
+    error::IngestError,
+    scheduler::{Rank, UploadScheduler, UploadSlot},
+};
 use crate::{
     Origin,
     log::{Operation, Proposal, ProposalId},
@@ -28,6 +33,8 @@ pub(super) struct IngestRequest {
     pub origin: Arc<Origin>,
     head: http::request::Parts,
     body: UploadBody,
+    scheduler: Arc<UploadScheduler>,
+    slot: Option<UploadSlot>,
 }
 
 impl FromRequest<IngestState> for IngestRequest {
@@ -41,6 +48,8 @@ impl FromRequest<IngestState> for IngestRequest {
             origin: state.origin.clone(),
             head,
             body: UploadBody::new(body, declared_bytes.unwrap_or(0), state.budget.clone()),
+            scheduler: state.scheduler.clone(),
+            slot: None,
         })
     }
 }
@@ -124,18 +133,46 @@ impl IngestRequest {
         self.parse_query().map(|EmptyQuery {}| ())
     }
 
-    /// Checks the token again afterwards, because it may have been revoked meanwhile.
+    /// Returns the body once it is the request's turn. Checks the token again afterwards, because it
+    /// may have been revoked meanwhile.
     pub async fn read_body(&mut self, max_bytes: usize) -> IngestResult<Bytes> {
-        let result = self.body.read_bytes(max_bytes).await;
-        if matches!(result, Err(IngestError::Overloaded)) {
+        let stream = self.parse_stream_name().await.ok();
+        let rank = (stream.as_ref()).map_or(0, |name| self.origin.ranks.get_rank(name));
+        let result = self.read_in_turn(rank, max_bytes).await;
+        if matches!(result, Err(IngestError::Overloaded | IngestError::Shed)) {
             self.origin.metrics.shed_uploads.inc();
         }
         let bytes = result?;
-        match self.parse_stream_name().await {
-            Ok(stream) => self.check_permission(Permission::Ingest { stream: &stream })?,
-            Err(_) => self.check_permission(Permission::Admin)?,
+        match &stream {
+            Some(stream) => self.check_permission(Permission::Ingest { stream })?,
+            None => self.check_permission(Permission::Admin)?,
         }
         Ok(bytes)
+    }
+
+    /// See [`UploadSlot::record_commit`].
+    pub fn record_commit(&self) {
+        if let Some(slot) = &self.slot {
+            slot.record_commit(self.origin.log.get_status().sync_round_trip);
+        }
+    }
+
+    async fn read_in_turn(&mut self, rank: Rank, max_bytes: usize) -> IngestResult<Bytes> {
+        if self.scheduler.should_refuse(rank) && self.origin.log.has_quorum() {
+            return Err(IngestError::Shed);
+        }
+        (self.body).set_older_share(self.origin.ranks.compute_older_share(rank));
+        let bytes = self.body.read_bytes(max_bytes).await?;
+        let slot = (self.scheduler).enqueue_upload(rank, REQUEST_BYTES + bytes.len());
+        let (slot, log) = (self.slot.insert(slot), &self.origin.log);
+        match log.run_with_quorum_timeout(slot.wait_for_start()).await {
+            Some(true) => Ok(bytes),
+            _ if !log.has_quorum() => Err(IngestError::NoQuorum),
+            _ => {
+                slot.record_timeout();
+                Err(IngestError::Shed)
+            }
+        }
     }
 
     /// A handler must read or discard the body before it waits. Otherwise the connection buffers a
@@ -189,7 +226,8 @@ impl IngestRequest {
     /// Applies `commands` in order, up to the first rejection.
     pub async fn commit_request(mut self, commands: Vec<Command>) -> IngestResult<Outcome> {
         self.discard_body();
-        self.create_proposer()?.commit_request(commands).await
+        let result = self.create_proposer()?.commit_request(commands).await;
+        result.inspect(|_| self.record_commit())
     }
 }
 

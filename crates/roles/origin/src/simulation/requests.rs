@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use livetier_sequencer::Command;
 use serde_json::json;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     cluster::{Cluster, LIMITED_TOKEN},
@@ -78,6 +78,35 @@ fn request_that_fits_no_log_message_is_refused_and_stops_no_stream() {
             let has_advanced = |cluster: &Cluster| cluster.acknowledged.len() >= expected_count;
             ensure!(cluster.run_until(TIMEOUT, has_advanced).await?);
         }
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn burst_of_a_new_stream_is_shed_and_running_streams_pass_it() {
+    run_in_virtual_time(0, async |mut schedule| {
+        let cluster = &mut schedule.cluster;
+        *cluster.network.site_delays_ms.lock() = [10; 3];
+        cluster.run_until(TIMEOUT, |_| false).await?;
+        let put_init = async |stream: &str, token: &str| {
+            let request = Request::put(format!("/v1/streams/{stream}/tracks/v0/init"));
+            let start = Instant::now();
+            let (status, body) = (cluster.send_request(0, token, request, "init".into())).await?;
+            anyhow::Ok((status, body, start.elapsed()))
+        };
+        let burst = try_join_all((0..4000).map(|_| put_init("other", LIMITED_TOKEN)));
+        let running_upload = async {
+            sleep(Duration::from_millis(100)).await;
+            put_init("first", &cluster.ingest_token).await
+        };
+        let (replies, (status, body, latency)) = tokio::try_join!(burst, running_upload)?;
+        ensure!(status.is_success(), "{status}: {body}");
+        ensure!(latency < Duration::from_millis(250), "{latency:?}");
+        let is_shed = |(status, body, _): &(StatusCode, String, Duration)| {
+            *status == StatusCode::SERVICE_UNAVAILABLE && body.contains("over_capacity")
+        };
+        ensure!(replies.iter().any(is_shed));
         Ok(())
     })
     .unwrap();

@@ -87,6 +87,24 @@ fn cache_that_has_run_through_a_power_cut_keeps_the_epoch() {
 }
 
 #[test]
+fn cache_that_was_cut_off_before_the_last_parts_confirms_nothing() {
+    for (missed_part_count, keeps_epoch) in [(3, true), (30, false)] {
+        let scenario = async |run: &mut Run| {
+            let (previous_epoch, prefix) = (run.read_epoch().await?, run.read_prefix(false).await?);
+            for _ in 0..missed_part_count {
+                run.publish_part(0).await?;
+            }
+            run.cut_power(&ALL).await;
+            run.resume_cluster(0).await?;
+            run.repeat_probe(Some(prefix)).await?;
+            ensure!((run.read_epoch().await? == previous_epoch) == keeps_epoch);
+            Ok(())
+        };
+        run_scenario(1, scenario).unwrap();
+    }
+}
+
+#[test]
 fn cache_of_an_abandoned_history_confirms_nothing() {
     let scenario = async |run: &mut Run| {
         run.cut_power(&ALL).await;
