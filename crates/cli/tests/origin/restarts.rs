@@ -348,6 +348,15 @@ enum Rollback {
     Unreported,
 }
 
+/// When the caches that have stopped start again.
+#[derive(Clone, Copy, PartialEq)]
+enum CacheStart {
+    /// They race with the origins' recovery and with the renewal of the epochs.
+    WithOrigins,
+    /// Caches that confirm nothing cause a new epoch too, which would hide a failed detection.
+    AfterRecovery,
+}
+
 /// Returns the first status other than 503 that the edge gives for `path`, and the body.
 async fn fetch_from_edge(origins: &Origins, path: &str) -> (StatusCode, Vec<u8>) {
     let url = origins.node("edge-1").http_url().unwrap() + "/live/test/" + path;
@@ -403,8 +412,12 @@ fn get_marker_path(origins: &Origins, name: &str) -> std::path::PathBuf {
     origins.node(name).data_dir.join("restored")
 }
 
-/// Part 2 is the first of its segment. The parts after it are served, and then lost.
 async fn assert_no_uri_is_reused(rollback: Rollback) {
+    check_rollback(rollback, CacheStart::WithOrigins).await;
+}
+
+/// Part 2 is the first of its segment. The parts after it are served, and then lost.
+async fn check_rollback(rollback: Rollback, cache_start: CacheStart) {
     let mut origins = Origins::create_with_topology(Topology::new(1, 1), |_| {})
         .start_nodes()
         .await;
@@ -493,21 +506,31 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         }
         force_recovery(&origins).await;
     }
+    let start_caches = |origins: &Origins| {
+        (restarted_caches.iter()).for_each(|name| origins.start_node(name).unwrap());
+    };
     if rollback == Rollback::MarkedAfterStart {
+        // Running caches would renew the epoch after 5 s, and so race with this assertion.
         origins.update_epoch(NAMES[0]).await;
         assert_eq!(origins.epoch, previous_epoch);
+    }
+    if cache_start == CacheStart::WithOrigins {
+        start_caches(&origins);
+    }
+    if rollback == Rollback::MarkedAfterStart {
+        if cache_start == CacheStart::WithOrigins {
+            let path = format!("{previous_epoch}/v0/p0.m4s");
+            assert_eq!(fetch_from_edge(&origins, &path).await.0, StatusCode::OK);
+        }
         fs::write(get_marker_path(&origins, NAMES[0]), "").unwrap();
     }
-    // Caches that confirm nothing would cause a new epoch too.
-    if restarted_caches.contains(&"edge-1") {
+    if cache_start == CacheStart::AfterRecovery {
         wait_until("the origins have recovered", async || {
             origins.update_epoch(NAMES[0]).await;
             (origins.epoch == previous_epoch) == (rollback == Rollback::Unreported)
         })
         .await;
-    }
-    for name in restarted_caches {
-        origins.start_node(name).unwrap();
+        start_caches(&origins);
     }
     wait_until("the markers are removed", async || {
         !NAMES
@@ -554,6 +577,7 @@ async fn forced_recovery_reuses_no_uri() {
 #[tokio::test]
 async fn restore_that_only_the_origins_can_detect_reuses_no_uri() {
     assert_no_uri_is_reused(Rollback::Restore).await;
+    check_rollback(Rollback::Restore, CacheStart::AfterRecovery).await;
 }
 
 #[tokio::test]
@@ -574,30 +598,49 @@ async fn restore_is_detected_after_the_origins_have_passed_the_lost_sequence() {
 #[tokio::test]
 async fn restore_that_only_the_stamps_can_detect_reuses_no_uri() {
     assert_no_uri_is_reused(Rollback::RestoreWithRebootAndNewCaches).await;
+    check_rollback(
+        Rollback::RestoreWithRebootAndNewCaches,
+        CacheStart::AfterRecovery,
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn restore_that_the_operator_marks_before_the_start_changes_the_playlist_urls() {
     assert_no_uri_is_reused(Rollback::MarkedBeforeStart).await;
+    check_rollback(Rollback::MarkedBeforeStart, CacheStart::AfterRecovery).await;
 }
 
 #[tokio::test]
 async fn restore_that_the_operator_marks_after_the_start_changes_the_playlist_urls() {
     assert_no_uri_is_reused(Rollback::MarkedAfterStart).await;
+    check_rollback(Rollback::MarkedAfterStart, CacheStart::AfterRecovery).await;
 }
 
 #[tokio::test]
 async fn restore_that_nothing_shows_changes_the_playlist_urls() {
     assert_no_uri_is_reused(Rollback::Unreported).await;
+    check_rollback(Rollback::Unreported, CacheStart::AfterRecovery).await;
 }
 
 #[tokio::test]
 async fn reboot_of_all_origins_keeps_the_epoch() {
-    let mut origins = Origins::create(OriginSettings::default())
+    let mut origins = Origins::create_with_topology(Topology::new(1, 1), |_| {})
         .start_nodes()
         .await;
-    origins.publish_parts(&NAMES, 0..2).await;
+    origins.restart_origins(&["shield-1", "edge-1"]).await;
     let expected = origins.epoch;
+    let wait_for_segment = async |origins: &Origins, file: &str| {
+        wait_until("the playlist lists the segment under its URL", async || {
+            let (status, playlist) =
+                fetch_from_edge(origins, &format!("{expected}/v0/live.m3u8")).await;
+            assert_eq!(status, StatusCode::OK);
+            String::from_utf8_lossy(&playlist).contains(file)
+        })
+        .await;
+    };
+    origins.publish_parts(&NAMES, 0..2).await;
+    wait_for_segment(&origins, "s1.m4s").await;
     for name in NAMES {
         wait_for_stored_commit(&origins, name).await;
     }
@@ -605,6 +648,8 @@ async fn reboot_of_all_origins_keeps_the_epoch() {
         stop_machine(&origins, name).await;
     }
     origins.restart_origins(&NAMES).await;
+    origins.publish_parts(&NAMES, 2..4).await;
+    wait_for_segment(&origins, "s3.m4s").await;
     origins.update_epoch(NAMES[0]).await;
     assert_eq!(origins.epoch, expected);
 }
