@@ -27,8 +27,8 @@ SIMULATED_MUTATIONS = [
     Mutation(
         "delete a fragment that lies in a hole of the recording",
         "roles/gateway/src/core/upload.rs",
-        "range.start <= start_us && end_us <= range.end",
-        "start_us.max(end_us) <= range.end",
+        "!is_stored(status, time_us)",
+        "status.ranges.last().is_none_or(|range| range.start <= time_us) && !is_stored(status, time_us)",
     ),
     Mutation(
         "append after a hole without declaring it",
@@ -100,8 +100,8 @@ SIMULATED_MUTATIONS = [
     Mutation(
         "never replace an overdue source",
         "storage/sequencer/src/sources/planner/switching.rs",
-        "let timeout_us = inputs.get_timeout_us(selected, successor);",
-        "let timeout_us = 100 * inputs.get_timeout_us(selected, successor);",
+        ".min(limit_us) + successor.get_takeover_delay_us();",
+        ".min(limit_us) * 100 + successor.get_takeover_delay_us();",
     ),
     Mutation(
         "take every run for a restart",
@@ -129,7 +129,7 @@ SIMULATED_MUTATIONS = [
     ),
     Mutation(
         "end a stream before a gateway's backlog",
-        "storage/sequencer/src/sources/planner/mod.rs",
+        "storage/sequencer/src/sources/planner/backlog.rs",
         "report.complete_at_us < requested_at_us",
         "report.complete_at_us < requested_at_us.min(0)",
     ),

@@ -97,8 +97,14 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "replace a file by one that is not synced",
+        "storage/store/src/compaction.rs",
+        "output.sync_data()?;",
+        "",
+    ),
+    Mutation(
         "compact a file without a copy",
-        "storage/store/src/garbage.rs",
+        "storage/store/src/compaction.rs",
         "self.bulk_writer.append_parts(self, &batch, None)?;",
         "",
     ),
