@@ -80,10 +80,18 @@ impl VideoCodec {
                 .any(|kind| kind == UnitType::SequenceParameters);
         match types.find(|kind| kind.is_slice()) {
             Some(UnitType::KeySlice) => FrameType::Key,
+            Some(UnitType::IntraSlice) if is_marked && self == Self::H264 => FrameType::OpenKey,
             Some(UnitType::IntraSlice) if is_marked => FrameType::Key,
             Some(_) if is_marked => FrameType::Refresh,
             _ => FrameType::Dependent,
         }
+    }
+
+    pub fn has_slice(self, byte_stream: &[u8]) -> bool {
+        memmem::find_iter(byte_stream, START_CODE).any(|offset| {
+            self.classify_unit(&byte_stream[offset + START_CODE.len()..])
+                .is_slice()
+        })
     }
 
     pub fn filter_units<'a>(self, units: &[&'a [u8]], kind: UnitType) -> Vec<&'a [u8]> {

@@ -86,6 +86,14 @@ impl NamedRuns {
         paths::name_track((&SectionFile::new(file, init), has_media), find_section)
     }
 
+    pub fn has_section(&self, name: &str, init: &InitSection) -> bool {
+        (self.runs.get(name)).is_some_and(|run| {
+            run.sections
+                .values()
+                .any(|section| section.bytes == init.bytes)
+        })
+    }
+
     /// Stores the section of `track`. Fails if the run has had another.
     pub fn insert_section(
         &mut self,
@@ -278,7 +286,7 @@ impl NamedRuns {
             Ok(init) => Assignment::Run {
                 run: name.into(),
                 track,
-                init,
+                init: Box::new(init),
                 began_at_us: run.started_at_us,
                 shift_us: 0,
             },

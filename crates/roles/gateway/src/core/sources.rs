@@ -56,6 +56,14 @@ pub(crate) struct Source {
     pub gaps_us: BTreeMap<String, Range<i64>>,
 }
 
+impl Source {
+    /// Whether a recovery has brought back a stream that had ended before this source was published.
+    /// The origins record the source, and publish it once that stream is deleted or has expired.
+    pub fn follows_restored_stream(&self) -> bool {
+        self.was_selected && self.state == SourceState::Ended && self.deleted_at_us.is_none()
+    }
+}
+
 impl Sources {
     /// Assigns the fragments of a loaded spool to their sources.
     pub fn new(mut spool: Spool, gateway: &str, shifts: &[TimeShift]) -> Self {
@@ -100,7 +108,9 @@ impl Sources {
             Relation::Repeats(id) => return Ok(id),
             Relation::Conflicts => {
                 track.record_conflict(&info);
-                (self.conflicts).push((info.source.clone(), info.track.clone()));
+                if !track.precedes_history(&info) {
+                    (self.conflicts).push((info.source.clone(), info.track.clone()));
+                }
                 return Err(describe_conflict(&info));
             }
             Relation::New if may_follow_other_encoder => {
@@ -162,7 +172,7 @@ impl Sources {
             .or(uploader.and_then(|uploader| uploader.rejection.as_ref()));
         match (source.state, refusal) {
             (SourceState::Deleted, _) => Err(describe_deletion()),
-            (SourceState::Ended, _) => Err(FailureReason::StreamEnded.with_message(
+            (SourceState::Ended, _) if !source.follows_restored_stream() => Err(FailureReason::StreamEnded.with_message(
                 "the stream has ended, so the media is only recorded; delete the stream and restart the encoder, or use another name",
             )),
             (_, Some(refusal)) => Err(FailureReason::Incompatible.with_message(refusal)),
@@ -350,7 +360,11 @@ impl Sources {
             return;
         };
         let (info, settings) = (&mut fragment.info, context.settings);
-        if mismatch == Mismatch::OtherSamples {
+        let entry =
+            (self.sources.get(&info.source)).and_then(|source| source.tracks.get(&info.track));
+        if mismatch == Mismatch::OtherSamples
+            && !entry.is_some_and(|(track, _)| track.precedes_history(info))
+        {
             (self.conflicts).push((info.source.clone(), info.track.clone()));
         }
         let window_us = i64::from(settings.source.window_s) * 1_000_000;
