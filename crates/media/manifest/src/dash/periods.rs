@@ -117,7 +117,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         period.duration_us = duration_us;
         let is_complete = || {
             !awaits_kind(stream, &period)
-                && (periods.is_empty() || has_all_tracks(stream, first.msn))
+                && (periods.last()).is_none_or(|previous| has_all_tracks(stream, &period, previous))
         };
         if end_msn != u64::MAX || stream.ended || is_complete() {
             periods.push(period);
@@ -213,12 +213,21 @@ pub(super) fn find_expired_period(stream: &StreamListing) -> Option<Period<'_>> 
 
 /// Players do not notice a track that joins a period later. So a period is listed when every track
 /// has begun it, or when one has left its first segment behind.
-fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
-    let newest_msns = || {
-        (stream.iter_media_tracks()).map(|(_, track)| track.last_position().map(|last| last.msn))
+///
+/// Without a discontinuity, `previous` has already listed that segment, and would withdraw it. The period
+/// then does not wait for a dead track of a kind that it has, whose gap comes only after the segment.
+fn has_all_tracks(stream: &StreamListing, period: &Period, previous: &Period) -> bool {
+    let first = period.first;
+    let is_continued = first.discontinuity_sequence == previous.first.discontinuity_sequence;
+    let is_awaited = |(definition, track): &(&TrackDefinition, &TrackListing)| {
+        !(is_continued && track.is_dead() && period.has_kind(definition.kind))
     };
-    newest_msns().all(|msn| msn >= Some(first_msn))
-        || newest_msns().any(|msn| msn > Some(first_msn))
+    let newest_msns = || {
+        (stream.iter_media_tracks().filter(is_awaited))
+            .map(|(_, track)| track.last_position().map(|last| last.msn))
+    };
+    newest_msns().all(|msn| msn >= Some(first.msn))
+        || newest_msns().any(|msn| msn > Some(first.msn))
 }
 
 /// Whether `period` has only audio or only video, while a track of the other kind has had too few gaps

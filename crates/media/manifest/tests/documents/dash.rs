@@ -743,3 +743,20 @@ fn clip_that_begins_or_ends_in_gaps_of_the_audio_needs_several_periods() {
         assert_eq!(needs_several_periods(&clip), Some(expected), "{name}");
     }
 }
+
+#[test]
+fn period_of_an_added_rendition_does_not_wait_for_a_dead_track() {
+    let mut fixture = Fixture::new(&["v0", "a0", "a1"], 7200);
+    fixture.publish_segments(&["v0", "a0", "a1"], 2);
+    fixture.publish_segments(&["v0", "a0"], 6);
+    fixture.insert_gaps("a1", 108);
+    fixture.add_track("v1");
+    for track in ["v0", "a0", "v1"] {
+        fixture.publish_parts(track, 1);
+    }
+    let summaries = summarize_periods(&list_periods(&mut fixture, true));
+    assert_eq!(
+        summaries.last().unwrap(),
+        "0-108@16 v0:108+1 v1:108+1 a0:108+1"
+    );
+}
