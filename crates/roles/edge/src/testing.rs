@@ -28,6 +28,7 @@ pub struct ManualEdge {
     pub holds_turns: bool,
     listing_publisher: ListingPublisher,
     worker: Worker,
+    shared: Arc<Shared>,
     sender: InboxSender,
     receive_message: Box<dyn FnMut() -> Option<Message>>,
     connections: BTreeMap<u64, Connection>,
@@ -81,7 +82,8 @@ impl ManualEdge {
             uses_http1: false,
             holds_turns: false,
             listing_publisher: ListingPublisher::new(relay, now),
-            worker: Worker::new(0, shared, mailbox.clone(), now),
+            worker: Worker::new(0, shared.clone(), mailbox.clone(), now),
+            shared,
             sender: InboxSender { inbox, mailbox },
             receive_message: Box::new(receive_message),
             connections: BTreeMap::new(),
@@ -109,6 +111,14 @@ impl ManualEdge {
     /// Sets whether the server refuses to admit further viewers.
     pub fn set_full(&mut self, is_full: bool) {
         self.server.is_full = is_full;
+    }
+
+    /// Makes another edge accept viewers, from the worker's next timer on.
+    pub fn add_spare_edge(&mut self) {
+        *self.shared.environment.lock() = Arc::new(crate::worker::Environment {
+            has_spare_edge: true,
+            ..Default::default()
+        });
     }
 
     /// Sets how long requests have waited to be read. With a delay, responses are unsent until they are polled.

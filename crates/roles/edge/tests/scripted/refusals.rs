@@ -58,6 +58,17 @@ async fn full_edge_refuses_playlists_and_hints_but_no_published_media() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn full_edge_serves_a_steered_first_document_if_another_edge_has_room() {
+    let mut playback = Playback::start(false).await;
+    playback.fill_edge().await;
+    playback.edge.add_spare_edge();
+    tokio::time::advance(Duration::from_millis(200)).await;
+    playback.fetch_file(100, "live.m3u8").await;
+    let response = playback.fetch_file(200, "/master.m3u8?steering=true").await;
+    assert_eq!(response.status, Some(200));
+}
+
+#[tokio::test(start_paused = true)]
 async fn shed_viewer_that_stays_gets_its_reloads_but_no_new_session() {
     let mut playback = Playback::start(false).await;
     playback.fill_edge().await;

@@ -31,8 +31,6 @@ const MAX_WAITING_SHARE: f64 = 0.05;
 const RETURNING_CLIENT_SURPLUS: f64 = 0.02;
 /// A crowd that resumes has started, and has been measured in a large round, after this time.
 const CROWD_DURATION: Duration = Duration::from_secs(4);
-/// Such a crowd may delay the protected connections by this many intervals.
-const MAX_CROWD_DELAY_COUNT: f64 = 1.5;
 /// At most this share of the limit may be starting. Their first second then takes the whole thread.
 const MAX_STARTING_SHARE: f64 = 0.3;
 /// Clients that were refused need no handshake, so thousands could start at once, and be shed. They may
@@ -462,7 +460,7 @@ impl Scheduler {
         if let Some(time) = crowd_time.filter(|&time| is_recent(time))
             && (now < self.admission.strict_until
                 || self.protection.has_shortage()
-                || self.protection.has_exceeded_delay(MAX_CROWD_DELAY_COUNT))
+                || self.protection.has_long_delay())
         {
             self.protection.exclude_from(time - STARTUP_DURATION);
         }

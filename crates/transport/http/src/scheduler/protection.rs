@@ -39,8 +39,8 @@ const MAX_BACKLOG_S: f64 = 0.4;
 /// The late turns of a connection cost this share of serving it. They start only after its deadline, so
 /// they have to be predicted.
 const LATE_COST_SHARE: f64 = 0.1;
-/// Each late connection has about one turn in this many samples.
-const LATE_SAMPLE_COUNT: usize = 7;
+/// A resuming crowd may delay the protected connections by this many intervals.
+const MAX_CROWD_DELAY_COUNT: f64 = 1.5;
 /// The backlog of a long delay lasts for about this many samples.
 const DELAY_SAMPLE_COUNT: usize = 10;
 /// A shortage is lasting once the shortest window has shown it this many times in a row. A window of one more
@@ -122,10 +122,10 @@ impl Protection {
         self.first_unprotected_rank.is_some()
     }
 
-    /// Whether a protected connection has recently been served over `interval_count` intervals after its key.
-    pub fn has_exceeded_delay(&self, interval_count: f64) -> bool {
+    /// Whether a protected connection has recently been served over [`MAX_CROWD_DELAY_COUNT`] intervals late.
+    pub fn has_long_delay(&self) -> bool {
         let mut samples = self.samples.iter().take(DELAY_SAMPLE_COUNT);
-        samples.any(|sample| sample.max_delay_count > interval_count)
+        samples.any(|sample| sample.max_delay_count > MAX_CROWD_DELAY_COUNT)
     }
 
     /// Whether requests cause more of the protected connections' work than bytes do. A minimal turn then
@@ -203,8 +203,8 @@ impl Protection {
         let capacity = (MIN_SAMPLE_COUNT..=SHORT_SAMPLE_COUNT)
             .filter_map(|sample_count| self.compute_capacity(sample_count))
             .min_by(f64::total_cmp);
-        let measured_share = (self.compute_late_share(LATE_SAMPLE_COUNT))
-            .max(self.compute_late_share(SHORT_SAMPLE_COUNT));
+        let measured_share = self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.late_s)
+            / self.sum_samples(SHORT_SAMPLE_COUNT, |sample| sample.elapsed_s);
         let is_absorbed = self.update_backlog(member_count, is_overloaded);
         let utilization = PROTECTED_UTILIZATION - self.backlog_s / BACKLOG_CLEARING_S;
         self.limit = capacity.map(|capacity| {
@@ -267,11 +267,6 @@ impl Protection {
         let speed = self.sum_samples(sample_count, |sample| sample.work)
             / (time_share * self.sum_samples(sample_count, |sample| sample.work_s));
         Some(speed / self.demand).filter(|capacity| capacity.is_finite() && *capacity > 0.0)
-    }
-
-    fn compute_late_share(&self, sample_count: usize) -> f64 {
-        self.sum_samples(sample_count, |sample| sample.late_s)
-            / self.sum_samples(sample_count, |sample| sample.elapsed_s)
     }
 
     /// Connections that are served late do less work than they need. That must not protect even more of them.

@@ -254,7 +254,8 @@ fn few_costly_connections_leave_room_unless_they_fill_the_thread() {
 #[test]
 fn late_client_is_shed_at_its_second_late_turn_or_at_once_if_it_can_move() {
     for (has_spare_server, applicant, waits_ms) in [
-        (false, Applicant::Resuming, &[666, 666][..]),
+        (false, Applicant::New, &[666, 666][..]),
+        (false, Applicant::Resuming, &[666, 666]),
         (true, Applicant::New, &[666, 666]),
         (true, Applicant::Resuming, &[666]),
     ] {

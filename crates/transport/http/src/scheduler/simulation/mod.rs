@@ -108,10 +108,12 @@ fn assert_admitted_share(outcome: &Outcome, seconds: Range<usize>, min_capacity_
 
 #[test]
 fn load_that_just_fits_disturbs_nobody() {
-    for setup in [
-        create_setup(0.9, &[]),
-        steer_to_spare_server(create_setup(0.9, &[])),
-    ] {
+    let setup = create_setup(0.9, &[]);
+    let spare_setup = Setup {
+        has_spare_server: true,
+        ..setup.clone()
+    };
+    for setup in [setup.clone(), spare_setup, steer_to_spare_server(setup)] {
         check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
     }
 }
@@ -308,11 +310,12 @@ fn slowdown_that_the_reserves_can_absorb_sends_nobody_to_a_spare_server() {
         let setup = Setup {
             speeds: vec![speeds],
             duration_s: 24.0,
+            has_spare_server: true,
             ..create_setup(capacity_share, &[])
         };
-        check_setup(&steer_to_spare_server(setup), |outcome| {
-            assert_undisturbed(&outcome.groups)
-        });
+        for setup in [setup.clone(), steer_to_spare_server(setup)] {
+            check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+        }
     }
 }
 
