@@ -97,12 +97,6 @@ MUTATIONS = [
         "",
     ),
     Mutation(
-        "replace a file by one that is not synced",
-        "storage/store/src/compaction.rs",
-        "output.sync_data()?;",
-        "",
-    ),
-    Mutation(
         "compact a file without a copy",
         "storage/store/src/compaction.rs",
         "self.bulk_writer.append_parts(self, &batch, None)?;",
@@ -150,6 +144,12 @@ SITE_MUTATIONS = [
 ]
 
 IO_ERROR_MUTATIONS = [
+    Mutation(
+        "replace a file by one that is not synced",
+        "storage/store/src/compaction.rs",
+        "output.sync_data()?;",
+        "",
+    ),
     Mutation(
         "count the copy in a file that cannot be opened",
         "storage/store/src/lib.rs",

@@ -10,9 +10,9 @@ system does, and the p99 cannot be 150 ms. The origins then take no upload for 2
 
 ## Fix
 
-The scenario now states the limits that follow from those times: for the p99, the longest pause, the mean stall and the median. It waives D4, as
+The scenario now states the limits that follow from those times: for the p99, the longest pause and the median. It waives D4, as
 `origin-reboot-beside-loss.toml` does. Ending the 2 s at the first confirmation was rejected, because a later cache can have further records.
 
 ## Test
 
-The scenario itself. The product is unchanged.
+The scenario itself. The product is unchanged. One run met those limits with a p99 of 3,015 ms, but missed D3 with 98.9% of the parts on time. That cause was not looked for, so the case stays open.

@@ -36,9 +36,8 @@ sent 2 MB more and had no backlog after 40 s instead of 25 s (one run each).
 
 ## Two slow paths
 
-Each trial went to the next origin in turn, so the third was never tried. A trial now goes to the origin whose last lost one is the oldest. The model and
-the case (`fast=origin-3`) cover that.
+A trial goes to the next origin in turn, so the third seemed out of reach. In the model it is reached nevertheless, probably because a trial at an idle slow path overtakes
+a congested one. The model and the case (`fast=origin-3`) now cover two slow paths.
 
-Each lost trial must still be repaid. If the fast origin was paused during its trial, and a batch of 16 parts then loses at the slow one, the model's
-requests still take 21 s after 90 s. Repaying only after both origins have lost fixed that, but a backlog on a saturated uplink then no longer drained in
-time, with a factor of 16 or of 32. So that variant was dropped.
+If both followers also pause for 3 s, a request of the model still takes 225 ms after 90 s, where the test allows 120. Two changes were tried and dropped. Sending each trial to the
+origin whose last lost one is the oldest gave 21 s in another such variant. Repaying only after both origins have lost kept a backlog on a saturated uplink from draining in time.

@@ -45,8 +45,6 @@ pub(crate) struct OriginHistory {
     pub transfers: TransferHistory,
     /// The bytes that remain to be delivered before the next trial hedge.
     trial_debt_bytes: u64,
-    /// The start of each origin's latest trial hedge, unless it has won.
-    trial_times: BTreeMap<usize, Instant>,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -89,7 +87,6 @@ impl OriginHistory {
             attempt_counts: BTreeMap::new(),
             transfers: TransferHistory::default(),
             trial_debt_bytes: 0,
-            trial_times: BTreeMap::new(),
         }
     }
 
@@ -110,14 +107,8 @@ impl OriginHistory {
         if is_trial && self.trial_debt_bytes > 0 {
             return None;
         }
-        if is_trial {
-            // The path to the next origin may be slow too.
-            (schedule.idle_origins)
-                .sort_by_key(|(origin, time)| (now.max(*time), self.trial_times.get(origin)));
-        }
         let origin = schedule.start_attempt(now);
         if is_trial {
-            self.trial_times.insert(origin, now);
             schedule.trial_origin = Some(origin);
             self.trial_debt_bytes = TRIAL_COST_FACTOR * body_bytes;
         }
@@ -137,9 +128,6 @@ impl OriginHistory {
         let duration = latency.saturating_sub(self.get_min_latency());
         self.transfers.record_delivery(origin, sizes, duration);
         let has_trial_won = schedule.trial_origin == Some(origin);
-        if has_trial_won {
-            self.trial_times.remove(&origin);
-        }
         let repaid_bytes = body_bytes * if has_trial_won { TRIAL_COST_FACTOR } else { 1 };
         self.trial_debt_bytes = self.trial_debt_bytes.saturating_sub(repaid_bytes);
         schedule.initial_bytes.len() > 1
