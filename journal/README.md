@@ -74,6 +74,7 @@ reproduction scripts that entries name and `tests/cases/` no longer has are in c
 - [Content steering from the edges](edge-steering.md)
 - [The front door, and the viewer's address](front-door.md)
 - [How many viewers an edge admits when its speed varies](admission-margin.md)
+- [The oldest viewers in a deep shortage](deep-shortage.md)
 - [The edge's path outside the scheduler, on a Zen 5](request-path.md)
 - [Burst sizes on Internet paths](burst-size.md)
 - [Socket pages and AES-GCM: why the edge still copies](socket-pages.md)
@@ -102,6 +103,8 @@ reproduction scripts that entries name and `tests/cases/` no longer has are in c
 - [Encoders and gateways under player load](encoder-scenarios.md)
 - [Dense random faults](dense-faults.md)
 - [Which tests block a change](blocking-tests.md)
+- [A blocking history that judges content under faults](blocking-history.md)
+- [Loosened tests, and which are strict again](test-strictness.md)
 
 ## Measurements and audits
 
