@@ -34,7 +34,10 @@ When all 500 start at one instant, which is several times that core's capacity, 
 
 ## Cost
 
-Above 64 uploads in progress at one origin, a burst waits until the limit has grown, which doubles it in each round trip. The figures for 200 streams were not measured again.
+Above 64 uploads in progress at one origin, a burst waits until the limit has grown, which doubles it in each round trip. With 100 thin streams in phase and development builds on 4 vCPUs, the p99 rose from 88 and
+126 ms to 107 and 145 ms in two alternating pairs, and the median stayed. The figures for 200 streams were not measured again.
+
+With 100 streams of real size on that one core, a watched stream with parts of 400 kB got no refusal, and its longest upload took 0.5 s (one run).
 
 ## Test
 
