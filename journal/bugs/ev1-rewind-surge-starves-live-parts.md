@@ -20,7 +20,7 @@ The case EV1 shows the same pattern with two shields, two edges and 1,500 viewer
 
 | | Result |
 |---|---|
-| `h2`'s limits on reset streams close the connection. | The logs that we read, of two shields and two edges in the event, show no lost connection during the surge. |
+| `h2`'s limits on reset streams close the connection. | In the local reproduction, the edge whose log we read lost no connection during the surge. The event's edge logs were not searched for it. |
 | The limit ends 750 ms after its last use. | A shield that seemed to have failed got no requests, so its limit ended, and it was flooded at its next answer. |
 | The limit may always refuse. | Edges refused rewinds that no shield had shed, in 55 groups of requests. |
 | A request waits up to 400 ms for the limit. | Shields refused those that were sent late, even after the overload. The wait is now 100 ms. |
