@@ -76,6 +76,85 @@ fn audio_tracks_of_one_language_keep_their_content_when_their_numbers_shift() {
     }
 }
 
+/// The bit rate of each audio track is 100,000 plus its index among the audio tracks.
+fn create_audio_ladder(
+    id: &'static str,
+    start_ms: i64,
+    video_count: usize,
+    channel_counts: &[u16],
+) -> Encoder {
+    let videos = &["640x360", "1280x720"][..video_count];
+    let formats = [videos, &vec!["eng"; channel_counts.len()]].concat();
+    let mut encoder = create_ladder(id, start_ms, &formats);
+    for (index, track) in encoder.tracks[video_count..].iter_mut().enumerate() {
+        track.description.channels = Some(channel_counts[index]);
+        track.description.bandwidth = 100_000 + index as u64;
+    }
+    encoder
+}
+
+/// Checks that the first `track_count` audio tracks have media of B, and only that of their own index.
+fn assert_audio_order(fixture: &Fixture, track_count: usize, context: &str) {
+    let tracks = fixture.get_stream().definition.tracks.iter();
+    let audio = tracks.filter(|track| track.kind == TrackKind::Audio);
+    for (track, expected) in audio.take(track_count).zip(100_000..) {
+        let description = fixture.describe_track(&track.name);
+        assert!(description.contains('B'), "{context}: {description}");
+        for upload in fixture.list_published(&track.name) {
+            assert_eq!(upload.description.bandwidth, expected, "{context}");
+        }
+    }
+}
+
+#[test]
+fn other_channel_counts_move_no_named_audio_track() {
+    let changes: [(&[u16], &[u16]); 6] = [
+        (&[2, 2], &[6, 2]),
+        (&[6, 2], &[2, 2]),
+        (&[2, 6], &[6, 2]),
+        (&[6, 2], &[2]),
+        (&[2, 2], &[6, 2, 2]),
+        (&[2, 2, 6], &[6, 2, 6]),
+    ];
+    for (old, new) in changes {
+        for (prefix, is_standby) in [("stream", false), ("audio", false), ("audio", true)] {
+            let mut encoders = [
+                create_audio_ladder("A", 0, 1, old),
+                create_audio_ladder("B", 13_000, 1, new),
+            ];
+            if is_standby {
+                encoders[1] = Encoder {
+                    tracks: encoders[1].tracks.clone(),
+                    ..create_encoder("B", "g2", 700..25_000)
+                };
+            }
+            for track in (encoders.iter_mut()).flat_map(|encoder| &mut encoder.tracks[1..]) {
+                track.description.name.insert_str(0, prefix);
+            }
+            let context = format!("{old:?} to {new:?}, {prefix}, standby: {is_standby}");
+            let fixture = run_encoders(&encoders, 26);
+            assert_audio_order(&fixture, old.len().min(new.len()), &context);
+        }
+    }
+}
+
+#[test]
+fn audio_track_that_changes_its_channels_or_role_keeps_its_order() {
+    let edits: [fn(&mut TrackDefinition); 2] = [
+        |description| description.channels = Some(6),
+        |description| description.roles = vec![Role::Description],
+    ];
+    for (edit_index, edit) in edits.into_iter().enumerate() {
+        for (old_count, new_count) in [(1, 1), (1, 2), (2, 1)] {
+            let mut second = create_audio_ladder("B", 13_000, new_count, &[2, 2]);
+            edit(&mut second.tracks[new_count].description);
+            let first = create_audio_ladder("A", 0, old_count, &[2, 2]);
+            let context = format!("edit {edit_index}, {old_count} to {new_count} renditions");
+            assert_audio_order(&run_encoders(&[first, second], 26), 2, &context);
+        }
+    }
+}
+
 #[test]
 fn renumbered_audio_without_a_language_continues_its_track() {
     let mut second = create_ladder("B", 13_000, &["640x360", "1280x720", "eng"]);

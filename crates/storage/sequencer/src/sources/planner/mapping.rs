@@ -37,13 +37,23 @@ pub(in crate::sources) enum Target {
 ///
 /// A track normally has its own name. An encoder that names tracks by index shifts them when its
 /// ladder changes, so a name that now means another kind or language yields to an equal format.
-/// Audio tracks of one language are told apart by their roles and channels, or else by their order.
+/// Shifted audio tracks of one language are told apart by their roles and channels, or else by their
+/// order. Other channels alone show no shift, because a track can change them.
 pub(in crate::sources) fn map_tracks<'a>(
     stream: &Stream,
     source: &'a Source,
     publication: Option<&Publication>,
 ) -> BTreeMap<&'a str, Target> {
     let tracks = &stream.definition.tracks;
+    let is_identified_by = |is_equal, new: &TrackDefinition| {
+        let is_similar = |other: &&TrackDefinition| is_same_content(other, new);
+        let descriptions = source.tracks.values().map(|track| &track.description);
+        can_pair_tracks(
+            tracks.iter().filter(is_similar).collect(),
+            descriptions.filter(is_similar).collect(),
+            is_equal,
+        )
+    };
     let has_shifted = |name: &str| {
         let (old, new) = (
             tracks.iter().find(|old| old.name == name),
@@ -51,7 +61,9 @@ pub(in crate::sources) fn map_tracks<'a>(
         );
         old.zip(new).is_some_and(|(old, new)| {
             !is_same_content(old, &new.description)
-                || (find_numbered_prefix(name).is_some() && has_other_mix(old, &new.description))
+                || (find_numbered_prefix(name).is_some()
+                    && states_other_roles(old, &new.description)
+                    && is_identified_by(has_same_roles, &new.description))
         })
     };
     // One shifted number makes all later ones meaningless, although two audio tracks can look alike.
@@ -95,8 +107,9 @@ pub(in crate::sources) fn map_tracks<'a>(
             3 => {
                 is_moved()
                     && has_same_format
-                    && old.channels == new.channels
-                    && list_special_roles(old).eq(list_special_roles(new))
+                    && [has_same_roles, has_same_channels]
+                        .into_iter()
+                        .all(|is_equal| is_equal(old, new) || !is_identified_by(is_equal, new))
             }
             4 => is_moved() && has_same_format,
             5 => old.name == name && is_same_content(old, new),
@@ -188,11 +201,31 @@ fn list_special_roles(description: &TrackDefinition) -> impl Iterator<Item = &Ro
     (description.roles.iter()).filter(|role| **role != Role::Main)
 }
 
-/// Whether `new` has other channels, or states other roles. Its MPD may not have arrived yet.
-fn has_other_mix(old: &TrackDefinition, new: &TrackDefinition) -> bool {
-    new.kind == TrackKind::Audio
-        && (old.channels != new.channels
-            || (!new.roles.is_empty() && !list_special_roles(old).eq(list_special_roles(new))))
+fn has_same_roles(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    list_special_roles(old).eq(list_special_roles(new))
+}
+
+fn has_same_channels(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    old.channels == new.channels
+}
+
+/// Whether the audio track `new` states other roles. Its MPD may not have arrived yet.
+fn states_other_roles(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    new.kind == TrackKind::Audio && !new.roles.is_empty() && !has_same_roles(old, new)
+}
+
+/// Whether `is_equal` gives each track of the shorter list its own counterpart in the other.
+/// If not, a track has changed the compared property, which therefore identifies no track.
+fn can_pair_tracks(
+    mut old_tracks: Vec<&TrackDefinition>,
+    mut new_tracks: Vec<&TrackDefinition>,
+    is_equal: fn(&TrackDefinition, &TrackDefinition) -> bool,
+) -> bool {
+    new_tracks.retain(|new| {
+        let index = old_tracks.iter().position(|old| is_equal(old, new));
+        index.map(|index| old_tracks.swap_remove(index)).is_none()
+    });
+    old_tracks.is_empty() || new_tracks.is_empty()
 }
 
 pub(super) fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
