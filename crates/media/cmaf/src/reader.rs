@@ -73,7 +73,7 @@ impl FragmentReader {
     /// - starts at a negative decode time
     /// - overlaps the end of the previous fragment by whole samples, but by less than 1 s
     /// - has a sample that lasts under 1 µs
-    /// - has a sample that spans a hole, which then lies between two fragments, and before a key frame
+    /// - has a sample that spans a hole, which then lies between two fragments
     /// - has a shorter dropout of AAC or Opus, which then has silent frames
     /// - has an `emsg` box of version 0, which counts from the encoder's segment if that is marked, and
     ///   else from this fragment
@@ -159,9 +159,6 @@ impl FragmentReader {
     fn shorten_samples_at_holes(&mut self, samples: &mut [Sample], init: &InitSection) {
         for index in 0..samples.len() {
             let next_duration = samples.get(index + 1).map(|next| next.duration);
-            let is_next_independent = samples
-                .get(index + 1)
-                .is_some_and(|next| next.is_independent);
             let regular_duration =
                 (self.regular_duration.or(next_duration)).filter(|&duration| duration > 0);
             let sample = &mut samples[index];
@@ -179,12 +176,29 @@ impl FragmentReader {
                     regular_duration.unwrap_or(init.timescale.div_ceil(DEFAULT_FRAME_RATE));
                 let hole_ticks = i64::from(sample.duration) - i64::from(duration);
                 sample.duration = duration;
-                // The frames after the hole need this one. ffmpeg has moved it from there, if it starts a segment.
-                if init.is_video() && sample.is_independent && !is_next_independent {
-                    sample.decode_time += hole_ticks.max(0);
+                if init.is_video() {
+                    move_key_frame_after_hole(&mut samples[..=index], hole_ticks);
                 }
             }
-            self.regular_duration = Some(sample.duration);
+            self.regular_duration = Some(samples[index].duration);
+        }
+    }
+}
+
+/// Delays the decode times of the last GOP in `samples` by the `hole_ticks` that follow it, if its key frame
+/// is presented after that hole. Presentation times stay. With B-frames, an encoder gives the first frames
+/// after a pause decode times from before it, and the later frames depend on them.
+fn move_key_frame_after_hole(samples: &mut [Sample], hole_ticks: i64) {
+    let key_index = samples.iter().rposition(|sample| sample.is_independent);
+    let (Some(key_index), Ok(hole_ticks @ 1..)) = (key_index, i32::try_from(hole_ticks)) else {
+        return;
+    };
+    let gop = &mut samples[key_index..];
+    // An offset also has the reordering delay, which can be negative.
+    if (gop.iter()).all(|sample| sample.composition_offset > hole_ticks / 2) {
+        for sample in gop {
+            sample.decode_time += i64::from(hole_ticks);
+            sample.composition_offset -= hole_ticks;
         }
     }
 }

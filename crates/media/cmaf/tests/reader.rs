@@ -20,6 +20,8 @@ struct TrackFragment {
     boxes: Vec<u8>,
     /// The duration, flags and data of the samples of each `trun` box.
     runs: Vec<Vec<(u32, u32, Bytes)>>,
+    /// The composition offsets of the first samples of each run. Later samples have 0.
+    composition_offsets: Vec<u32>,
 }
 
 impl TrackFragment {
@@ -35,6 +37,7 @@ impl TrackFragment {
             track_id: 1,
             boxes: decode_time.map_or(Vec::new(), build_tfdt),
             runs: vec![samples.collect()],
+            composition_offsets: Vec::new(),
         }
     }
 
@@ -64,9 +67,13 @@ fn build_fragment(trafs: &[TrackFragment]) -> Bytes {
             let mut children = build_box(b"tfhd", &[&encode(&[traf.header_flags, traf.track_id])]);
             children.extend(&traf.boxes);
             for run in &traf.runs {
-                let mut fields = vec![0x701, run.len() as u32, data_offset - base_offset];
+                let has_offsets = !traf.composition_offsets.is_empty();
+                let run_flags = if has_offsets { 0xf01 } else { 0x701 };
+                let mut fields = vec![run_flags, run.len() as u32, data_offset - base_offset];
+                let mut offsets = traf.composition_offsets.iter().copied();
                 for (duration, flags, data) in run {
                     fields.extend([*duration, data.len() as u32, *flags]);
+                    fields.extend(has_offsets.then(|| offsets.next().unwrap_or(0)));
                     data_offset += data.len() as u32;
                 }
                 children.extend(build_box(b"trun", &[&encode(&fields)]));
@@ -329,20 +336,41 @@ fn lengthened_sample_becomes_a_hole_unless_all_are_long() {
     assert_eq!(read_audio_times(reader, &trafs), Ok(vec![(0, 1024)]));
 }
 
-#[test]
-fn key_frame_that_spans_a_hole_stays_with_the_frames_that_need_it() {
+/// Reads one GOP from time 0, and returns each sample's decode and presentation time. The unit is 1/30 s.
+fn read_gop_times(durations: &[u32], composition_offsets: &[u32]) -> Vec<(i64, i64)> {
     let init = parse_init(H264);
     let frame_ticks = init.timescale / 30;
-    for (flags, expected) in [(SYNC, 120 * frame_ticks), (NON_SYNC, 0)] {
-        let mut traf = TrackFragment::new(Some(0), &[121 * frame_ticks]);
-        traf.runs[0][0].1 = flags;
-        let reader = &mut FragmentReader::with_sample_duration(frame_ticks);
-        let fragment = read_fragments(reader, &[traf], &init).unwrap().remove(0);
-        assert_eq!(
-            (fragment.start_ticks, fragment.duration_ticks),
-            (expected.into(), frame_ticks.into())
-        );
+    let convert_to_ticks =
+        |counts: &[u32]| Vec::from_iter(counts.iter().map(|count| count * frame_ticks));
+    let mut traf = TrackFragment::new(Some(0), &convert_to_ticks(durations));
+    traf.composition_offsets = convert_to_ticks(composition_offsets);
+    for (_, flags, _) in &mut traf.runs[0][1..] {
+        *flags = NON_SYNC;
     }
+    let reader = &mut FragmentReader::with_sample_duration(frame_ticks);
+    let fragments = read_fragments(reader, &[traf], &init).unwrap();
+    let samples = fragments.iter().flat_map(|fragment| &fragment.samples);
+    Vec::from_iter(samples.map(|sample| {
+        [0, sample.composition_offset]
+            .map(|offset| (sample.decode_time + i64::from(offset)) / i64::from(frame_ticks))
+            .into()
+    }))
+}
+
+#[test]
+fn key_frame_presented_after_a_hole_is_decoded_after_it_and_keeps_its_presentation_time() {
+    assert_eq!(read_gop_times(&[121], &[120]), [(120, 120)]);
+    assert_eq!(
+        read_gop_times(&[1, 121], &[120, 122]),
+        [(120, 120), (121, 123)]
+    );
+}
+
+#[test]
+fn key_frame_presented_before_a_hole_keeps_its_times() {
+    assert_eq!(read_gop_times(&[121], &[]), [(0, 0)]);
+    assert_eq!(read_gop_times(&[121, 1], &[2]), [(0, 2), (121, 121)]);
+    assert_eq!(read_gop_times(&[1, 121], &[0, 121]), [(0, 0), (1, 122)]);
 }
 
 #[test]
