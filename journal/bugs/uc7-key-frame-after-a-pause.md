@@ -1,6 +1,6 @@
 # UC7: a key frame after a pause is separated from its GOP
 
-**Status.** Fixed for video with B-frames. Open without them, where it is listed as a variant of FR7.
+**Status.** Fixed for video with B-frames. Open without them.
 
 **Found by** a model tester of the clients, with ffmpeg's documented output and no video for 4 s.
 
