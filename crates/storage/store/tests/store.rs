@@ -34,7 +34,11 @@ fn put_part(store: &Store, seed: u8) -> std::io::Result<()> {
 }
 
 fn create_store(directory: &Path, part_count: u8) -> Store {
-    let store = Store::open(directory, OPTIONS).unwrap();
+    create_store_with(directory, part_count, OPTIONS)
+}
+
+fn create_store_with(directory: &Path, part_count: u8, options: Options) -> Store {
+    let store = Store::open(directory, options).unwrap();
     (0..part_count).for_each(|seed| put_part(&store, seed).unwrap());
     store
 }

@@ -218,6 +218,36 @@ fn audio_is_named_by_the_program_table_and_keeps_its_name() {
 }
 
 #[test]
+fn audio_is_named_by_a_language_of_only_letters() {
+    let languages = ["eng", "eng", "a/b", "", "spa"];
+    let entries = (0x41..).zip(languages).flat_map(|(pid, language)| {
+        let descriptor = match language {
+            "" => Vec::new(),
+            _ => [&[0x0a, 4], language.as_bytes(), &[0]].concat(),
+        };
+        [
+            vec![AAC, 0xe0, pid, 0xf0, descriptor.len() as u8],
+            descriptor,
+        ]
+        .concat()
+    });
+    let mut writer = TsWriter::new(Vec::new());
+    writer.output = write_tables(&[&[]]);
+    let pmt = Vec::from_iter([0xff, 0xff, 0xf0, 0].into_iter().chain(entries));
+    writer.write_section(0x1001, (PMT_TABLE_ID, 1), &pmt);
+    let bytes = [
+        writer.output,
+        write_audio_packets(&Vec::from_iter(0x41..=0x45)),
+    ];
+    let frames = read_frames(&bytes.concat()).into_iter().flatten();
+    let names = Vec::from_iter(frames.map(|frame| frame.track.name.clone()));
+    assert_eq!(
+        names,
+        ["audio-eng", "audio-eng2", "audio", "audio4", "audio-spa"]
+    );
+}
+
+#[test]
 fn key_frame_can_continue_in_a_packet_without_a_time() {
     let (start, slice) = KEY_FRAME.split_at(KEY_FRAME.len() - 5);
     let mut stream = write_stream(H264, &[start, slice]);

@@ -109,13 +109,14 @@ fn packed_pages_outlast_a_power_cut_and_are_replaced_from_a_peer() {
 }
 
 /// Erases each file of `log/` whose name begins with `prefix`, from its first checksum on. No parity
-/// can restore that.
+/// can restore that. The log has none, and loses only the start of its first frame.
 fn corrupt_files(machine: &Machine, prefix: &str) -> Result<()> {
     for entry in fs::read_dir(machine.get_data_directory().join("log"))? {
         let entry = entry?;
         if entry.file_name().to_string_lossy().starts_with(prefix) {
             let mut bytes = fs::read(entry.path())?;
-            bytes[8..].fill(0);
+            let end = if prefix == "log." { 16 } else { bytes.len() };
+            bytes[8..end].fill(0);
             machine.disk.lock().overwrite_file(&entry.path(), bytes);
         }
     }

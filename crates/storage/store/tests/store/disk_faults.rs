@@ -103,15 +103,28 @@ fn copy_in_an_unopenable_file_does_not_count() {
 
 #[test]
 fn unreadable_part_does_not_stop_the_compaction_of_other_files() {
-    let directory = tempdir().unwrap();
-    let store = create_store(directory.path(), 8);
-    FAILING_OFFSET.set(Some(20));
-    for _ in 0..6 {
-        let _ = store.collect_garbage(|| [0, 5].map(compute_checksum));
+    for keeps_file_names in [false, true] {
+        let directory = tempdir().unwrap();
+        let store = create_store_with(
+            directory.path(),
+            8,
+            Options {
+                keeps_file_names,
+                ..OPTIONS
+            },
+        );
+        FAILING_OFFSET.set(Some(20));
+        for _ in 0..6 {
+            let _ = store.collect_garbage(|| [0, 5].map(compute_checksum));
+        }
+        FAILING_OFFSET.set(None);
+        assert_eq!(
+            get_data_path(directory.path(), 1).exists(),
+            keeps_file_names
+        );
+        assert_eq!(store.get_usage().disk_bytes, 5 * 1020);
+        assert_stored(&store, [0, 5]);
     }
-    FAILING_OFFSET.set(None);
-    assert_eq!(store.get_usage().disk_bytes, 5 * 1020);
-    assert_stored(&store, [0, 5]);
 }
 
 #[test]
@@ -199,9 +212,21 @@ fn file_counts_only_while_it_is_in_the_directory() {
 
 #[test]
 fn parts_behind_a_corrupt_header_survive_reopening_after_a_scrub() {
-    for corrupt_range in [16..20, 0..100] {
+    for (corrupt_range, keeps_file_names) in [
+        (16..20, false),
+        (0..100, false),
+        (16..20, true),
+        (0..100, true),
+    ] {
         let directory = tempdir().unwrap();
-        let store = create_store(directory.path(), 3);
+        let store = create_store_with(
+            directory.path(),
+            3,
+            Options {
+                keeps_file_names,
+                ..OPTIONS
+            },
+        );
         edit_file(&get_data_path(directory.path(), 0), |bytes| {
             bytes[corrupt_range].fill(0xff)
         });
@@ -209,7 +234,11 @@ fn parts_behind_a_corrupt_header_survive_reopening_after_a_scrub() {
         assert_stored(&create_store(directory.path(), 0), 1..3);
         run_collections(&store, 1, &[0, 1, 2]);
         assert_stored(&store, 1..3);
-        fs::remove_file(get_data_path(directory.path(), 0).with_extension("index")).unwrap();
+        let path = get_data_path(directory.path(), 0);
+        assert_eq!(path.exists(), keeps_file_names);
+        if keeps_file_names {
+            fs::remove_file(path.with_extension("index")).unwrap();
+        }
         assert_stored(&create_store(directory.path(), 0), 1..3);
     }
 }
