@@ -8,11 +8,12 @@ import { stopProcess } from "./support/processes";
 
 const STREAM = "subtitled";
 const PLAYERS = [
-  ["hls.js", "master.m3u8"],
+  ["hls.js with loader", "master.m3u8"],
   ["Shaka with recovery", "master.m3u8"],
   ["Shaka", "manifest.mpd"],
   ["dash.js", "manifest.mpd"],
   ["Shaka", "master.m3u8"],
+  ["hls.js", "master.m3u8"],
 ] as const;
 const TEXT_TRACK = {
   name: "english",
@@ -52,6 +53,8 @@ test("all players display subtitles across a move between providers and an encod
       openPlayer(kind, cluster.buildPlaybackUrl(STREAM, `${file}?steering=true`)),
     ),
   );
+  const steeredPlayers = [...players];
+  players.unshift(await openPlayer("hls.js", cluster.buildPlaybackUrl(STREAM, "master.m3u8")));
   await Promise.all(players.map((player) => player.selectSubtitles()));
   const displayCue = async (text: string) => {
     const file = `WEBVTT\n\n00:00.000 --> 10:00.000\n${text}\n`;
@@ -62,11 +65,12 @@ test("all players display subtitles across a move between providers and an encod
   await displayCue("Kick-off");
 
   await cluster.steerTo("b", STREAM);
-  await Promise.all(players.map((player) => player.waitForPathway("edge-2")));
+  await Promise.all(steeredPlayers.map((player) => player.waitForPathway("edge-2")));
   await displayCue("Corner");
 
   // Stock Shaka with HLS freezes at this restart, also in a stream without subtitles (V22).
-  await players.pop()?.page.close();
+  // Steered stock hls.js fails if ffmpeg takes over 1.2 s to start (X2).
+  await Promise.all(players.splice(-2).map((player) => player.page.close()));
   await stopProcess(encoder, "SIGKILL");
   await new Promise((resolve) => setTimeout(resolve, 2000));
   startEncoder(processes, cluster, STREAM, "192x108:80");
@@ -96,3 +100,21 @@ test("hls.js with subtitles plays through pauses that outlast its blocking reloa
     await player.playFor(4);
   }
 });
+
+test.fail(
+  "X2: steered hls.js with subtitles plays through a pause of 8 s",
+  async ({ cluster, processes, openPlayer }) => {
+    const stream = "steered-paused";
+    const encoder = startEncoder(processes, cluster, stream, "160x90:80");
+    await cluster.waitForSegment(stream, 2);
+    await sendTrackRequest(cluster, stream, "PUT", "english", JSON.stringify(TEXT_TRACK));
+    const url = cluster.buildPlaybackUrl(stream, "master.m3u8?steering=true");
+    const player = await openPlayer("hls.js", url);
+    await player.selectSubtitles();
+    await player.waitUntil(({ urls }) => urls.some((url) => /english.*_HLS_part/.test(url)));
+    encoder.kill("SIGSTOP");
+    await new Promise((resolve) => setTimeout(resolve, 8000));
+    encoder.kill("SIGCONT");
+    await player.playFor(4);
+  },
+);
