@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Names the tracks by index, as ffmpeg does. A format is a resolution or a language.
-fn create_ladder(id: &'static str, start_ms: i64, formats: &[&str]) -> Encoder {
+pub fn create_ladder(id: &'static str, start_ms: i64, formats: &[&str]) -> Encoder {
     let tracks = formats.iter().enumerate().map(|(index, format)| {
         let is_video = format.contains('x');
         let mut track = create_track(if is_video { "v" } else { "a" });

@@ -1,5 +1,6 @@
 //! Sources and the planner, with models of encoders and gateways.
 
+mod audio_ladders;
 mod clock;
 mod encoder;
 mod failures;

@@ -33,55 +33,190 @@ pub(in crate::sources) enum Target {
     Refused(String),
 }
 
+/// A reason for a source's track to continue one of the stream's.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    AttachedCursor,
+    DetachedCursor,
+    /// The name, if neither it nor a lower number has another kind, language or role now.
+    StableName,
+    /// The same position, and roles that no track has had. Only the first track without a role is
+    /// identified by that, so another one can gain a role.
+    GainedRole,
+    /// The same roles and channels, if each of the source's tracks has such a counterpart.
+    RolesAndChannels,
+    /// The same roles, if as many tracks have them as before.
+    RolesAndCount,
+    RolesAndPosition,
+    Roles,
+    Position,
+    /// The name, if only roles have changed.
+    Name,
+    Alias,
+    /// One of the two audio tracks states no language.
+    MissingLanguage,
+}
+
+/// The strongest first. Tracks with equal evidence are paired in their order.
+const EVIDENCE_ORDER: [Evidence; 12] = [
+    Evidence::AttachedCursor,
+    Evidence::DetachedCursor,
+    Evidence::StableName,
+    Evidence::GainedRole,
+    Evidence::RolesAndChannels,
+    Evidence::RolesAndCount,
+    Evidence::RolesAndPosition,
+    Evidence::Roles,
+    Evidence::Position,
+    Evidence::Name,
+    Evidence::Alias,
+    Evidence::MissingLanguage,
+];
+
+/// The stream's tracks, and a source's in the order of their numbers.
+struct Ladders<'a> {
+    old: &'a [TrackDefinition],
+    new: Vec<(&'a str, &'a TrackDefinition)>,
+}
+
+impl Ladders<'_> {
+    /// Whether the track `name`, or for audio one with a lower number, differs from the stream's of that name.
+    fn is_renumbered(
+        &self,
+        (name, new): (&str, &TrackDefinition),
+        is_equal: impl Fn(&TrackDefinition, &TrackDefinition) -> bool,
+    ) -> bool {
+        let prefix = find_numbered_prefix(name).filter(|_| new.kind == TrackKind::Audio);
+        self.new.iter().any(|&(other, new)| {
+            let precedes = prefix.is_some()
+                && find_numbered_prefix(other) == prefix
+                && (other.len(), other) < (name.len(), name);
+            (other == name || precedes)
+                && (self.old.iter()).any(|old| old.name == other && !is_equal(old, new))
+        })
+    }
+
+    fn has_stable_name(&self, track: (&str, &TrackDefinition)) -> bool {
+        !self.is_renumbered(track, |old, new| {
+            is_same_content(old, new)
+                && (find_numbered_prefix(&old.name).is_none() || self.has_same_roles(old, new))
+        })
+    }
+
+    /// Whether the source uses the name of `old`, or the name of which that is an alias, for something else.
+    fn is_displaced(&self, old: &TrackDefinition) -> bool {
+        self.new.iter().any(|&(name, new)| {
+            (old.name == name || is_alias(&old.name, name, old)) && !is_same_content(old, new)
+        })
+    }
+
+    /// The role `main` is optional, so it counts only if both ladders state it.
+    fn has_same_roles(&self, old: &TrackDefinition, new: &TrackDefinition) -> bool {
+        let is_main = |track: &TrackDefinition| track.roles.contains(&Role::Main);
+        has_same_special_roles(old, new)
+            && (is_main(old) == is_main(new) || {
+                let (old_tracks, new_tracks) = self.list_peers(new);
+                !(old_tracks.into_iter().any(is_main) && new_tracks.into_iter().any(is_main))
+            })
+    }
+
+    /// Lists the tracks of each ladder that have the format of `track`.
+    fn list_peers(
+        &self,
+        track: &TrackDefinition,
+    ) -> (Vec<&TrackDefinition>, Vec<&TrackDefinition>) {
+        let is_peer = |other: &&TrackDefinition| has_same_format(other, track);
+        let new_tracks = self.new.iter().map(|(_, new)| *new);
+        (
+            self.old.iter().filter(is_peer).collect(),
+            new_tracks.filter(is_peer).collect(),
+        )
+    }
+
+    /// Whether `evidence` shows that the source's `track` continues `old`. The caller judges cursors.
+    fn has_evidence(
+        &self,
+        evidence: Evidence,
+        track @ (name, new): (&str, &TrackDefinition),
+        old: &TrackDefinition,
+    ) -> bool {
+        let has_moved = || !self.has_stable_name(track) || self.is_displaced(old);
+        is_same_content(old, new)
+            && match evidence {
+                Evidence::StableName => old.name == name && self.has_stable_name(track),
+                Evidence::Name => old.name == name && !self.is_renumbered(track, is_same_content),
+                Evidence::Alias => is_alias(&old.name, name, new),
+                Evidence::MissingLanguage => {
+                    new.kind == TrackKind::Audio && old.language != new.language && has_moved()
+                }
+                _ => {
+                    has_same_format(old, new)
+                        && has_moved()
+                        && self.is_moved_to(evidence, track, old)
+                }
+            }
+    }
+
+    /// The same for two tracks of one format, if the names do not identify them.
+    fn is_moved_to(
+        &self,
+        evidence: Evidence,
+        track @ (name, new): (&str, &TrackDefinition),
+        old: &TrackDefinition,
+    ) -> bool {
+        let (mut old_tracks, new_tracks) = self.list_peers(new);
+        let find_index = |tracks: &[&TrackDefinition], track| {
+            tracks.iter().position(|other| std::ptr::eq(*other, track))
+        };
+        let has_same_position = match self.is_renumbered(track, is_same_content) {
+            true => find_index(&old_tracks, old) == find_index(&new_tracks, new),
+            false => old.name == name,
+        };
+        let count_roles = |tracks: &[&TrackDefinition]| {
+            let tracks = tracks.iter();
+            tracks
+                .filter(|other| self.has_same_roles(other, new))
+                .count()
+        };
+        let is_equal = |old: &TrackDefinition, new: &TrackDefinition| {
+            self.has_same_roles(old, new) && old.channels == new.channels
+        };
+        let has_same_roles = self.has_same_roles(old, new);
+        match evidence {
+            Evidence::GainedRole => {
+                old_tracks.retain(|other| list_special_roles(other).next().is_none());
+                has_same_position
+                    && find_index(&old_tracks, old) > Some(0)
+                    && count_roles(&self.list_peers(new).0) == 0
+            }
+            Evidence::RolesAndChannels => {
+                is_equal(old, new)
+                    && new_tracks.iter().all(|new| {
+                        let index = old_tracks.iter().position(|old| is_equal(old, new));
+                        index.map(|index| old_tracks.swap_remove(index)).is_some()
+                    })
+            }
+            Evidence::RolesAndCount => {
+                has_same_roles && count_roles(&old_tracks) == count_roles(&new_tracks)
+            }
+            Evidence::RolesAndPosition => has_same_roles && has_same_position,
+            Evidence::Roles => has_same_roles,
+            _ => has_same_position,
+        }
+    }
+}
+
 /// Returns the target of each track of `source`. `publication` is that of `source`, if selected.
 ///
 /// A track normally has its own name. An encoder that names tracks by index shifts them when its
-/// ladder changes, so a name that now means another kind or language yields to an equal format.
-/// Shifted audio tracks of one language are told apart by their roles and channels, or else by their
-/// order. Other channels alone show no shift, because a track can change them.
+/// ladder changes, so a name that now means another kind, language or role yields to other [`Evidence`].
+/// Other channels alone show no shift, because a track can change them.
 pub(in crate::sources) fn map_tracks<'a>(
     stream: &Stream,
     source: &'a Source,
     publication: Option<&Publication>,
 ) -> BTreeMap<&'a str, Target> {
     let tracks = &stream.definition.tracks;
-    let is_identified_by = |is_equal, new: &TrackDefinition| {
-        let is_similar = |other: &&TrackDefinition| is_same_content(other, new);
-        let descriptions = source.tracks.values().map(|track| &track.description);
-        can_pair_tracks(
-            tracks.iter().filter(is_similar).collect(),
-            descriptions.filter(is_similar).collect(),
-            is_equal,
-        )
-    };
-    let has_shifted = |name: &str| {
-        let (old, new) = (
-            tracks.iter().find(|old| old.name == name),
-            source.tracks.get(name),
-        );
-        old.zip(new).is_some_and(|(old, new)| {
-            !is_same_content(old, &new.description)
-                || (find_numbered_prefix(name).is_some()
-                    && states_other_roles(old, &new.description)
-                    && is_identified_by(has_same_roles, &new.description))
-        })
-    };
-    // One shifted number makes all later ones meaningless, although two audio tracks can look alike.
-    let is_renumbered = |name: &str, new: &TrackDefinition| {
-        let prefix = find_numbered_prefix(name).filter(|_| new.kind == TrackKind::Audio);
-        prefix.is_some()
-            && source.tracks.keys().any(|other| {
-                find_numbered_prefix(other) == prefix
-                    && (other.len(), other.as_str()) <= (name.len(), name)
-                    && has_shifted(other)
-            })
-    };
-    // The alias of a name that the source uses for something else again.
-    let is_stale_alias = |old: &TrackDefinition| {
-        source.tracks.iter().any(|(name, recording)| {
-            is_alias(&old.name, name, old) && !is_same_content(old, &recording.description)
-        })
-    };
     // A detached cursor can come from an earlier source on the same timeline, with another ladder.
     let is_assigned = |name: &str, id, is_attached| {
         let cursor = publication.and_then(|publication| publication.cursors.get(&id));
@@ -91,48 +226,32 @@ pub(in crate::sources) fn map_tracks<'a>(
                 && (cursor.is_attached || published_us == Some(cursor.last.last_sample.time_us))
         })
     };
-    let is_match = |rank, name: &str, new: &TrackDefinition, id: TrackId| {
-        let old = &tracks[usize::from(id)];
-        let has_same_format = (&old.resolution, &old.language) == (&new.resolution, &new.language);
-        let is_moved = || {
-            is_same_content(old, new)
-                && (has_shifted(name)
-                    || has_shifted(&old.name)
-                    || is_renumbered(name, new)
-                    || is_stale_alias(old))
-        };
-        match rank {
-            0 | 1 => is_assigned(name, id, rank == 0) && is_same_codec(old, new),
-            2 => old.name == name && is_same_content(old, new) && !is_renumbered(name, new),
-            3 => {
-                is_moved()
-                    && has_same_format
-                    && [has_same_roles, has_same_channels]
-                        .into_iter()
-                        .all(|is_equal| is_equal(old, new) || !is_identified_by(is_equal, new))
-            }
-            4 => is_moved() && has_same_format,
-            5 => old.name == name && is_same_content(old, new),
-            6 => is_alias(&old.name, name, new) && is_same_content(old, new),
-            // One of the two states no language.
-            _ => new.kind == TrackKind::Audio && is_moved(),
-        }
+    let descriptions = (source.tracks.iter()).map(|(name, track)| (&**name, &track.description));
+    let mut descriptions = Vec::from_iter(descriptions);
+    descriptions.sort_by_key(|(name, _)| name.len());
+    let ladders = Ladders {
+        old: tracks,
+        new: descriptions.clone(),
     };
-    let mut recordings = Vec::from_iter(&source.tracks);
-    recordings.sort_by_key(|(name, _)| name.len());
     let (mut targets, mut unused) = (
         BTreeMap::new(),
         Vec::from_iter(stream.definition.track_ids()),
     );
-    for rank in 0..8 {
-        for &(name, recording) in &recordings {
-            if !targets.contains_key(name.as_str())
-                && let Some(index) =
-                    (unused.iter()).position(|&id| is_match(rank, name, &recording.description, id))
-            {
-                targets.insert(name.as_str(), Target::Existing(unused.remove(index)));
-            }
-        }
+    for evidence in EVIDENCE_ORDER {
+        descriptions.retain(|&(name, new)| {
+            let index = unused.iter().position(|&id| {
+                let old = &tracks[usize::from(id)];
+                match evidence {
+                    Evidence::AttachedCursor | Evidence::DetachedCursor => {
+                        is_assigned(name, id, evidence == Evidence::AttachedCursor)
+                            && is_same_codec(old, new)
+                    }
+                    _ => ladders.has_evidence(evidence, (name, new), old),
+                }
+            });
+            targets.extend(index.map(|index| (name, Target::Existing(unused.remove(index)))));
+            index.is_none()
+        });
     }
     let mut track_count = tracks.len();
     for (name, recording) in &source.tracks {
@@ -201,31 +320,12 @@ fn list_special_roles(description: &TrackDefinition) -> impl Iterator<Item = &Ro
     (description.roles.iter()).filter(|role| **role != Role::Main)
 }
 
-fn has_same_roles(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+pub(super) fn has_same_special_roles(old: &TrackDefinition, new: &TrackDefinition) -> bool {
     list_special_roles(old).eq(list_special_roles(new))
 }
 
-fn has_same_channels(old: &TrackDefinition, new: &TrackDefinition) -> bool {
-    old.channels == new.channels
-}
-
-/// Whether the audio track `new` states other roles. Its MPD may not have arrived yet.
-fn states_other_roles(old: &TrackDefinition, new: &TrackDefinition) -> bool {
-    new.kind == TrackKind::Audio && !new.roles.is_empty() && !has_same_roles(old, new)
-}
-
-/// Whether `is_equal` gives each track of the shorter list its own counterpart in the other.
-/// If not, a track has changed the compared property, which therefore identifies no track.
-fn can_pair_tracks(
-    mut old_tracks: Vec<&TrackDefinition>,
-    mut new_tracks: Vec<&TrackDefinition>,
-    is_equal: fn(&TrackDefinition, &TrackDefinition) -> bool,
-) -> bool {
-    new_tracks.retain(|new| {
-        let index = old_tracks.iter().position(|old| is_equal(old, new));
-        index.map(|index| old_tracks.swap_remove(index)).is_none()
-    });
-    old_tracks.is_empty() || new_tracks.is_empty()
+pub(super) fn has_same_format(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    is_same_codec(old, new) && (&old.resolution, &old.language) == (&new.resolution, &new.language)
 }
 
 pub(super) fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
@@ -285,23 +385,33 @@ impl Planner<'_> {
     /// track. ffmpeg states them only in its MPD, which can follow the first segment.
     pub(super) fn awaits_language(&self, source: &Source) -> bool {
         let tracks = &self.stream.definition.tracks;
-        let has_roles = tracks
-            .iter()
-            .any(|old| old.kind == TrackKind::Audio && list_special_roles(old).next().is_some());
-        let is_undecided = |(track, (name, recording)): (TrackId, (&str, &Recording))| {
-            let (old, new) = (&tracks[usize::from(track)], &recording.description);
+        let audio_tracks = || tracks.iter().filter(|old| old.kind == TrackKind::Audio);
+        let lacks_role = audio_tracks().count() > 1
+            && audio_tracks().any(|old| {
+                !old.roles.is_empty()
+                    && (source.tracks.values()).all(|track| track.description.roles != old.roles)
+            });
+        let is_undecided = |(name, target): (&str, Target)| {
+            let recording = &source.tracks[name];
+            let new = &recording.description;
+            let expects_language = match target {
+                Target::Existing(track) => tracks[usize::from(track)].language.is_some(),
+                Target::New(_) | Target::Refused(_) => {
+                    audio_tracks().any(|old| old.language.is_some())
+                }
+            };
             let ends = recording.parts.front().zip(recording.parts.back());
             let timeout_us = self.inputs.get_timeout_us(source, source);
             new.kind == TrackKind::Audio
-                && ((new.language.is_none() && old.language.is_some())
-                    || (has_roles && new.roles.is_empty() && old.name != name))
+                && ((new.language.is_none() && expects_language)
+                    || (lacks_role && new.roles.is_empty()))
                 && ends.is_some_and(|(first, last)| {
                     last.arrived_at_us - first.arrived_at_us < MAX_MANIFEST_DELAY_US
                         && !(self.inputs).has_waited(source, last.arrived_at_us, timeout_us)
                 })
         };
         source.is_unpublished()
-            && (self.list_mapped_tracks(source, None).into_iter()).any(is_undecided)
+            && (map_tracks(self.stream, source, None).into_iter()).any(is_undecided)
     }
 
     /// Corrects the descriptions of the attached tracks.

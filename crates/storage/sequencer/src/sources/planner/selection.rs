@@ -6,6 +6,7 @@ use livetier_timeline::{Stream, Track, TrackKind};
 
 use super::{
     Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks,
+    mapping::has_same_special_roles,
     repair::{AUDIO_TOLERANCE_US, MIN_SILENCE_US, release_track},
     switching::continue_with,
     timing::{SIMULTANEOUS_US, STUCK_BACKLOG_US},
@@ -172,10 +173,13 @@ impl<'a> Planner<'a> {
         let mut tracks = self.stream.iter_media_tracks();
         let is_complete = tracks.all(|(id, track)| mapped.contains_key(&id) || has_gap(track));
         // The run may add the kind of track that the stream lacks, and start that one first. Or its next
-        // request can bring the resolution that another track seems to have replaced.
-        let has_same_resolutions = mapped.iter().all(|(&track, (_, recording))| {
-            self.stream.definition.tracks[usize::from(track)].resolution
-                == recording.description.resolution
+        // request can bring the resolution or the role that another track seems to have replaced.
+        let has_same_descriptions = mapped.iter().all(|(&track, (_, recording))| {
+            let (old, new) = (
+                &self.stream.definition.tracks[usize::from(track)],
+                &recording.description,
+            );
+            old.resolution == new.resolution && has_same_special_roles(old, new)
         });
         let first_parts = source
             .tracks
@@ -220,7 +224,7 @@ impl<'a> Planner<'a> {
                 || inputs.has_waited(source, last_at_us, inputs.get_timeout_us(source, source)))
             && !inputs.awaits_unknown_gateway(first_at_us)
             && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
-            && ((has_both_kinds && has_same_resolutions)
+            && ((has_both_kinds && has_same_descriptions)
                 || inputs.has_waited(source, newest_track_at_us, TRACK_DELAY_US))
     }
 

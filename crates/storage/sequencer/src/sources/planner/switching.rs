@@ -5,7 +5,7 @@ use std::{cmp::Ordering, collections::BTreeMap};
 use livetier_timeline::{TrackDefinition, TrackKind};
 
 use super::{
-    Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks, mapping::is_same_content,
+    Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks, mapping::has_same_format,
     timing::STUCK_BACKLOG_US,
 };
 use crate::sources::{
@@ -210,10 +210,9 @@ impl<'a> Planner<'a> {
                 .filter(|(target, _)| !fewer.contains_key(target)),
         );
         let has_equivalent = |(target, own): (&Target, &&TrackDefinition)| {
-            let index = spares.iter().position(|(_, spare)| {
-                is_same_content(own, spare)
-                    && (&own.resolution, &own.language) == (&spare.resolution, &spare.language)
-            });
+            let index = spares
+                .iter()
+                .position(|(_, spare)| has_same_format(own, spare));
             more.contains_key(target) || index.map(|index| spares.swap_remove(index)).is_some()
         };
         (more_kinds == [true; 2] && fewer_kinds != [true; 2])
