@@ -83,7 +83,11 @@ impl StreamEditor<'_> {
         let date_us = (request.program_date_us)
             .map_or(end_date_us, |date_us| date_us.saturating_sub(offset_us));
         let (id, dates_us) = (Some(request.id.clone()), (date_us, offset_us));
-        self.check_event_capacity([&request.content].into_iter())?;
+        check_event_capacity(
+            self.stream(),
+            self.rule_version,
+            [&request.content].into_iter(),
+        )?;
         self.check_event_dates(date_us, &request.content)?;
         let (ends, starts) = self.list_further_signals(&request.content);
         self.add_missing_events(dates_us, ends);
@@ -99,23 +103,11 @@ impl StreamEditor<'_> {
         dates_us: (i64, i64),
         content: EventContent,
     ) -> Result<(), Rejection> {
-        self.check_event_capacity([&content].into_iter())?;
+        check_event_capacity(self.stream(), self.rule_version, [&content].into_iter())?;
         self.check_event_dates(dates_us.0, &content)?;
         let (ends, starts) = self.list_further_signals(&content);
         self.add_missing_events(dates_us, ends.into_iter().chain([content]).chain(starts));
         Ok(())
-    }
-
-    /// Fails if `contents` would exceed the limit of their kind.
-    pub fn check_event_capacity<'c>(
-        &self,
-        contents: impl Iterator<Item = &'c EventContent>,
-    ) -> Result<(), Rejection> {
-        check_capacity(
-            self.stream(),
-            self.rule_version,
-            contents.map(measure_event),
-        )
     }
 
     /// Removes the events that end before the oldest retained segment. The start and the end of a break
@@ -207,6 +199,15 @@ impl Sequencer {
             result.err().map(|rejection| rejection.to_string())
         })
     }
+}
+
+/// Fails if `contents` would exceed the limit of their kind in `stream`.
+pub(crate) fn check_event_capacity<'a>(
+    stream: &Stream,
+    rule_version: RuleVersion,
+    contents: impl Iterator<Item = &'a EventContent>,
+) -> Result<(), Rejection> {
+    check_capacity(stream, rule_version, contents.map(measure_event))
 }
 
 /// Returns whether an event with `content` counts as one of a break, and for how many bytes.

@@ -402,6 +402,11 @@ impl Track {
         self.first_ticks + index as i64 * self.sample_ticks + jump_ticks
     }
 
+    pub fn compute_decode_time_us(&self, index: usize) -> i64 {
+        let ticks = i128::from(self.get_decode_ticks(index));
+        (ticks * i128::from(SECOND_US) / i128::from(self.timescale)) as i64
+    }
+
     pub fn get_sample_duration_us(&self) -> i64 {
         self.sample_ticks * SECOND_US / self.timescale
     }

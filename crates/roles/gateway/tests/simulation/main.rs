@@ -263,7 +263,41 @@ fn last_cues_of_a_locked_run_precede_the_switch() {
 }
 
 #[test]
-#[ignore = "some seeds lose a cue, or date an event wrongly: see docs/known-issues.md"]
+fn event_awaits_the_period_of_its_media() {
+    assert_named_seeds_pass(&[
+        6_000_000_069,
+        6_000_000_200,
+        6_000_000_252,
+        6_000_000_445,
+        6_000_001_382,
+        6_000_001_842,
+        6_000_002_713,
+        6_000_003_515,
+        6_000_003_576,
+        6_000_003_882,
+        6_000_004_972,
+        6_000_005_269,
+    ]);
+}
+
+#[test]
+fn cue_after_a_step_back_awaits_its_media() {
+    assert_named_seeds_pass(&[
+        6_000_000_003,
+        6_000_001_882,
+        6_000_002_100,
+        6_000_002_794,
+        6_000_003_465,
+        6_000_005_961,
+    ]);
+}
+
+#[test]
+fn cues_of_a_run_without_video_precede_a_locked_switch() {
+    assert_named_seeds_pass(&[6_000_002_359, 6_000_002_984, 6_000_005_825]);
+}
+
+#[test]
 fn cues_and_events_appear_once_on_their_runs() {
     run_seeds(FIRST_SIGNALLING_SEED, true, Scope::All);
 }
@@ -331,6 +365,7 @@ fn known_failures_with_run_names_pass() {
         5_500_020_100,
         5_500_021_285,
         5_500_023_058,
+        6_000_018_960,
     ]);
 }
 

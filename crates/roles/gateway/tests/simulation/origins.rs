@@ -15,7 +15,7 @@ use livetier_timeline::{Checksum, Epoch, Record, TrackChange};
 use crate::{
     encoder::START_UNIX_TIME_US,
     history::{Entry, History, OperationKind, PublishedPart, RecordedPart},
-    report::describe_entry,
+    report::{describe_entry, describe_signal},
 };
 
 pub const STREAM_NAME: &str = "live";
@@ -219,6 +219,9 @@ impl Origins {
         let mut records = Vec::new();
         let result = self.sequencer.apply_command(command, &mut records);
         for record in records {
+            if let Some(description) = self.is_traced.then(|| describe_signal(&record)).flatten() {
+                println!("{:9.6} {description}", now_us as f64 / 1e6);
+            }
             self.observe_record(record, now_us, history);
         }
         result

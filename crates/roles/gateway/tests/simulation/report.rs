@@ -4,6 +4,7 @@ use livetier_sequencer::{
     Rejection,
     sources::{AppendRequest, SourcePart, SourceStatus},
 };
+use livetier_timeline::{Record, TrackChange};
 
 use crate::{encoder::START_UNIX_TIME_US, history::Entry, media::SampleId};
 
@@ -53,6 +54,39 @@ pub fn describe_entry(name: &str, entry: &Entry) -> String {
         "PUBLISH {name} msn={} period={} {media}",
         header.msn, header.discontinuity_sequence
     )
+}
+
+/// Describes an added event, or a part of a text track.
+pub fn describe_signal(record: &Record) -> Option<String> {
+    match record {
+        Record::EventAdded { event, .. } => Some(format!(
+            "EVENT {:?} date={}",
+            event.content.scte35.as_ref()?.section,
+            format_time(event.date_us)
+        )),
+        Record::TrackChanged {
+            change: TrackChange::TextAdded {
+                header, part, cues, ..
+            },
+            ..
+        } => {
+            let header = header.map(|header| {
+                (
+                    header.msn,
+                    format_time(header.decode_time_us.unwrap_or(0) as i64),
+                )
+            });
+            let cues = cues
+                .iter()
+                .map(|cue| (&cue.text, format_time(cue.start_us)));
+            Some(format!(
+                "TEXT {header:?} {} us {:?}",
+                part.duration_us,
+                Vec::from_iter(cues)
+            ))
+        }
+        _ => None,
+    }
 }
 
 fn describe_part(part: &SourcePart) -> String {

@@ -11,11 +11,7 @@ use livetier_timeline::{
     Cue, EventContent, Scte35Message, SpliceSignal, TrackDefinition, TrackKind,
 };
 
-use crate::{
-    encoder::Run,
-    media::{SECOND_US, SampleId},
-    origins::STREAM_NAME,
-};
+use crate::{encoder::Run, media::SampleId, origins::STREAM_NAME};
 
 pub const TEXT_TRACK: &str = "text";
 const CUE_DURATION_US: i64 = 300_000;
@@ -35,13 +31,10 @@ pub fn list_signals(run: &Run) -> Vec<Signal> {
         .list_segments()
         .into_iter()
         .map(|segment| segment[0].1);
-    let signals = fragments.map(|fragment| {
-        let ticks = i128::from(track.get_decode_ticks(fragment.samples.start));
-        Signal {
-            sample: track.samples[fragment.samples.start],
-            decode_time_us: (ticks * i128::from(SECOND_US) / i128::from(track.timescale)) as i64,
-            due_time_us: fragment.due_time_us - 1000,
-        }
+    let signals = fragments.map(|fragment| Signal {
+        sample: track.samples[fragment.samples.start],
+        decode_time_us: track.compute_decode_time_us(fragment.samples.start),
+        due_time_us: fragment.due_time_us - 1000,
     });
     signals.collect()
 }

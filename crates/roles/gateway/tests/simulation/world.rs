@@ -132,8 +132,11 @@ pub fn run_scenario(scenario: &Scenario, seed: u64, is_traced: bool) -> History 
     let processes = world.gateways.iter().flat_map(|gateway| &gateway.process);
     let uploads = processes.flat_map(|process| process.unanswered_uploads.values());
     world.history.unanswered_uploads = uploads.copied().collect();
-    world.history.stream = (world.origins.sequencer.timeline().find_stream(STREAM_NAME)).cloned();
     world.history.recordings = world.origins.list_recorded_parts();
+    // An end completes the text tracks.
+    let (sequencer, stream) = (&mut world.origins.sequencer, STREAM_NAME.into());
+    let _ = sequencer.apply_command(&Command::EndStream { stream }, &mut Vec::new());
+    world.history.stream = sequencer.timeline().find_stream(STREAM_NAME).cloned();
     world.history
 }
 

@@ -224,6 +224,7 @@ impl<'a> StreamEditor<'a> {
             published_at_us: previous.as_ref().map_or(0, |old| old.published_at_us),
             min_arrival_us,
             part_count: count_parts(self.stream(), u64::MAX),
+            extent: None,
         });
         Ok(())
     }
@@ -249,6 +250,7 @@ impl<'a> StreamEditor<'a> {
                 .map(|_| Publication {
                     source: id.into(),
                     rules,
+                    extent: None,
                     ..current.clone()
                 }),
             None if self.state.publication.is_none() && !self.state.discontinuity_pending => {

@@ -111,6 +111,7 @@ pub(super) fn inherit_publication(
         published_at_us: 0,
         min_arrival_us: 0,
         part_count: count_parts(stream, u64::MAX),
+        extent: None,
     })
 }
 

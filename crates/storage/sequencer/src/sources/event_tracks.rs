@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use livetier_timeline::{Record, validate_name};
+use livetier_timeline::validate_name;
 use serde::{Deserialize, Serialize};
 
 use super::{AppendRequest, MAX_APPEND_EVENTS, SourceEvent, StreamSources, append::check_count};
@@ -52,11 +52,10 @@ impl Sequencer {
         &mut self,
         upload: &EventUpload,
         received_at_us: i64,
-        records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
         upload.validate()?;
         if self.rule_version() >= RuleVersion::V4 {
-            return self.put_events(upload, received_at_us, records);
+            return self.put_events(upload, received_at_us);
         }
         let streams = &mut self.sources.streams;
         let stream_count = streams.len() + usize::from(!streams.contains_key(&upload.stream));

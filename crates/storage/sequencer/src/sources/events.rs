@@ -1,9 +1,12 @@
 //! Carries an encoder's events from its source to the timeline.
 
-use livetier_timeline::{Epoch, EventContent};
+use livetier_timeline::{Epoch, EventContent, SpliceSignal, Stream, TrackId, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::{Source, append::validate_time, publisher::Publisher};
+use super::{
+    Source, SourcePart, append::validate_time, publisher::Publisher,
+    recording::ROUNDING_TOLERANCE_US,
+};
 use crate::{Rejection, RuleVersion, Sequencer, editor::StreamEditor, events::MAX_EVENTS};
 
 /// The largest number of events in one [`TrackAppend`](super::TrackAppend).
@@ -11,6 +14,8 @@ pub const MAX_APPEND_EVENTS: usize = 64;
 /// An event of a standby can fall between the last media of its predecessor and its own first. One that
 /// ends up to this many target durations before the latter is still published.
 const TAKEOVER_MARGIN: i64 = 3;
+/// The dates that two runs give one instant differ by about this much.
+const DATE_TOLERANCE_US: i64 = 250_000;
 
 /// An event that an encoder has sent. The times are on its run's timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,36 +26,45 @@ pub struct SourceEvent {
     pub content: EventContent,
 }
 
+/// The media that a source has published since it took over.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PublishedExtent {
+    /// The decode times. While the source has video, that gives the end, because a new period can
+    /// begin with video that the audio has passed.
+    pub start_us: i64,
+    pub end_us: i64,
+    /// The arrival of the first part, and the latest arrival of a part that has given the end.
+    pub first_arrival_us: i64,
+    pub last_arrival_us: i64,
+    /// The decode time that has the date at which the earlier media ends.
+    pub previous_end_us: Option<i64>,
+}
+
 /// What a stream has published since one selection of a source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PublishedSpan {
     pub source: String,
-    /// The decode times of the media.
-    pub start_us: i64,
-    pub end_us: i64,
-    /// The arrivals of the first and of the latest published part.
-    pub first_published_at_us: i64,
-    pub published_at_us: i64,
+    pub extent: PublishedExtent,
     /// What gives a decode time its date, and that date its program date.
     pub date_offsets_us: (i64, i64),
+}
+
+impl PublishedExtent {
+    /// Returns by how much the decode time `time_us` is outside the media.
+    pub fn measure_distance_us(&self, time_us: i64) -> i64 {
+        (self.start_us - ROUNDING_TOLERANCE_US - time_us)
+            .max(time_us + ROUNDING_TOLERANCE_US - self.end_us)
+            .max(0)
+    }
 }
 
 impl Sequencer {
     /// Returns the span of the latest selection, once it has media.
     pub(crate) fn find_published_span(&self, epoch: Epoch) -> Option<PublishedSpan> {
         let publication = self.streams[&epoch].publication.as_ref()?;
-        let ends_us = publication
-            .cursors
-            .values()
-            .map(|cursor| cursor.last.end_us);
         Some(PublishedSpan {
             source: publication.source.clone(),
-            start_us: publication.start_us,
-            end_us: ends_us
-                .max()
-                .filter(|&end_us| end_us > publication.start_us)?,
-            first_published_at_us: publication.published_at_us,
-            published_at_us: publication.published_at_us,
+            extent: publication.extent?,
             date_offsets_us: (
                 publication.date_offset_us,
                 publication.program_date_offset_us,
@@ -67,6 +81,17 @@ impl Sequencer {
 impl SourceEvent {
     pub(crate) fn get_end_us(&self) -> i64 {
         self.time_us + self.content.duration_us.unwrap_or(0) as i64
+    }
+
+    /// Whether the event is not long past at a takeover from the decode time `start_us` on.
+    pub(crate) fn is_within_takeover_margin(&self, stream: &Stream, start_us: i64) -> bool {
+        let margin_us = TAKEOVER_MARGIN * stream.definition.target_duration_us() as i64;
+        self.get_end_us() + margin_us >= start_us
+    }
+
+    /// Whether the event ends a break, or starts one that lasts until such an end.
+    pub(crate) fn is_open_ended(&self) -> bool {
+        self.content.duration_us.is_none() && self.content.get_signal() != Some(SpliceSignal::Other)
     }
 
     /// Checks every limit.
@@ -98,6 +123,39 @@ impl Source {
         Some(recording.get_predecessor(index)?.start_us)
     }
 
+    /// Returns the leading track's part that has the decode time `time_us`, or else a neighbour.
+    pub(crate) fn find_leading_part(&self, time_us: i64) -> Option<&SourcePart> {
+        let (_, recording) = self.find_leading_track()?;
+        let index = recording.find_index_after(time_us + ROUNDING_TOLERANCE_US);
+        let neighbours = [recording.get_predecessor(index), recording.parts.get(index)];
+        (neighbours.into_iter().flatten()).min_by_key(|part| {
+            (part.start_us - ROUNDING_TOLERANCE_US - time_us)
+                .max(time_us + ROUNDING_TOLERANCE_US - part.end_us)
+        })
+    }
+
+    pub(crate) fn find_newest_leading_part(&self) -> Option<&SourcePart> {
+        let (_, recording) = self.find_leading_track()?;
+        recording.get_predecessor(recording.parts.len())
+    }
+
+    /// Whether `event` is for media that this source had before it took over, at dates for which the stream has
+    /// another run's. That run may have stopped before it sent the marker, so no break is left open.
+    pub(crate) fn is_event_superseded(
+        &self,
+        event: &SourceEvent,
+        previous_end_us: Option<i64>,
+    ) -> bool {
+        let end_us = event.get_end_us();
+        Some(end_us + DATE_TOLERANCE_US) < previous_end_us
+            && !event.is_open_ended()
+            && (self.tracks.values()).any(|track| {
+                track
+                    .get_predecessor(track.find_index_after(end_us))
+                    .is_some()
+            })
+    }
+
     /// Keeps `events` until they are published. A standby keeps only the newest ones.
     pub(super) fn insert_events(&mut self, events: &[SourceEvent]) {
         for event in events {
@@ -124,26 +182,62 @@ impl Publisher<'_, '_> {
                 publication.date_offset_us,
                 publication.program_date_offset_us,
             );
-            let takeover_us = (!is_continued).then_some(publication.start_us);
-            self.editor
-                .add_source_event(&event, offsets_us, takeover_us);
+            let start_us = publication.start_us;
+            // A locked run shares the period, so its events have the right dates on earlier media too.
+            let previous_end_us = self.find_previous_end_us().min(Some(start_us));
+            let is_passed = !event.is_within_takeover_margin(self.editor.stream(), start_us)
+                || (self.editor.rule_version >= RuleVersion::V4
+                    && self.source.is_event_superseded(&event, previous_end_us));
+            if is_continued || !is_passed {
+                self.editor.add_source_event(&event, offsets_us);
+            }
         }
+    }
+
+    /// See [`PublishedExtent::previous_end_us`].
+    fn find_previous_end_us(&self) -> Option<i64> {
+        let publication = self.get_grid().publication;
+        match publication.extent {
+            Some(extent) => extent.previous_end_us,
+            None => (self.editor.state.get_end_date(self.editor.stream()))
+                .map(|date_us| date_us - publication.date_offset_us),
+        }
+    }
+
+    /// Returns the publication's extent with `part`, which is about to be published in `track`.
+    pub(super) fn extend_extent(
+        &self,
+        track: TrackId,
+        part: &SourcePart,
+    ) -> Option<PublishedExtent> {
+        let grid = self.get_grid();
+        let mut extent = grid.publication.extent.unwrap_or_else(|| PublishedExtent {
+            start_us: part.start_us,
+            end_us: part.start_us,
+            first_arrival_us: part.arrived_at_us,
+            last_arrival_us: part.arrived_at_us,
+            previous_end_us: self.find_previous_end_us(),
+        });
+        extent.start_us = extent.start_us.min(part.start_us);
+        let has_video = grid.publication.cursors.iter().any(|(&other, cursor)| {
+            grid.is_attached_video(other) && self.source.tracks.contains_key(&cursor.source_track)
+        });
+        if grid.get_kind(track) == TrackKind::Video || !has_video {
+            extent.end_us = extent.end_us.max(part.end_us);
+            extent.last_arrival_us = extent.last_arrival_us.max(part.arrived_at_us);
+        }
+        (self.editor.rule_version >= RuleVersion::V4).then_some(extent)
     }
 }
 
 impl StreamEditor<'_> {
-    /// `takeover_us` is the decode time from which the event's run is published, if it was standing by.
     pub(crate) fn add_source_event(
         &mut self,
         event: &SourceEvent,
         (date_offset_us, program_date_offset_us): (i64, i64),
-        takeover_us: Option<i64>,
     ) {
-        let margin_us = TAKEOVER_MARGIN * self.stream().definition.target_duration_us() as i64;
-        if takeover_us.is_none_or(|start_us| event.get_end_us() + margin_us >= start_us) {
-            let dates_us = (event.time_us + date_offset_us, program_date_offset_us);
-            // An event that is outside the window, or over the limit, must not stop the media.
-            let _ = self.add_encoder_event(dates_us, event.content.clone());
-        }
+        let dates_us = (event.time_us + date_offset_us, program_date_offset_us);
+        // An event that is outside the window, or over the limit, must not stop the media.
+        let _ = self.add_encoder_event(dates_us, event.content.clone());
     }
 }

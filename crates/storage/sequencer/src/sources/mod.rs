@@ -284,7 +284,7 @@ impl Sequencer {
             SourceCommand::AddEvents {
                 upload,
                 received_at_us,
-            } => self.record_event_upload(upload, *received_at_us, records),
+            } => self.record_event_upload(upload, *received_at_us),
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
     }

@@ -7,7 +7,10 @@ use std::{collections::BTreeMap, ops::Range};
 use livetier_timeline::{Segment, Stream, TrackId, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::{Recording, SegmentRules, Source, SourcePart, recording::ROUNDING_TOLERANCE_US};
+use super::{
+    Recording, SegmentRules, Source, SourcePart, events::PublishedExtent,
+    recording::ROUNDING_TOLERANCE_US,
+};
 
 /// The key frames of renditions with different frame rates differ by less than this.
 pub(super) const FRAME_TOLERANCE_US: i64 = 50_000;
@@ -45,6 +48,9 @@ pub(crate) struct Publication {
     pub(super) min_arrival_us: i64,
     /// The stream's part count after the latest part of a source.
     pub(super) part_count: u64,
+    /// What `source` has published since it took over. Needs [`crate::RuleVersion::V4`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) extent: Option<PublishedExtent>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

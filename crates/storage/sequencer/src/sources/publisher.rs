@@ -147,6 +147,7 @@ impl Publisher<'_, '_> {
         msn: Option<u64>,
     ) -> Result<(), Rejection> {
         self.publish_events(part.start_us);
+        let extent = self.extend_extent(track, &part);
         let header =
             (msn.map(|msn| self.begin_segment(track, &source_track, &part, msn))).transpose()?;
         let open = (self.editor.get_track(track).get_open_segment()).filter(|_| header.is_none());
@@ -175,7 +176,7 @@ impl Publisher<'_, '_> {
         let part_count = count_parts(self.editor.stream(), u64::MAX);
         let needs_exact_start = self.editor.rule_version >= RuleVersion::V4;
         let publication = self.get_publication_mut();
-        publication.part_count = part_count;
+        (publication.part_count, publication.extent) = (part_count, extent);
         publication.published_at_us = publication.published_at_us.max(part.arrived_at_us);
         let cursor = Cursor {
             source_track,

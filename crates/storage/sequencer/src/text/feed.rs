@@ -6,8 +6,10 @@ use livetier_encoding::is_default;
 use livetier_timeline::{Checksum, Cue, TrackDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::{CueClock, TextExtent, TextSection, TextUpload, progress::Progress, schedule::Slot};
-use crate::sources::SourceEvent;
+use super::{
+    CueClock, MAX_DELAY_US, TextExtent, TextSection, TextUpload, progress::Progress, schedule::Slot,
+};
+use crate::sources::{Source, SourceEvent};
 
 /// The period of MPEG-2 timestamps: 2^33 ticks of 90 kHz.
 const MPEG2_PERIOD_US: i64 = 95_443_717_689;
@@ -162,8 +164,9 @@ impl PendingCue {
 }
 
 impl ActiveFeed<'_> {
-    /// Removes and returns the cues that start before the end of `slot`.
-    pub fn extract_due_cues(&mut self, slot: &Slot) -> Vec<PendingCue> {
+    /// Removes and returns the cues that start before the end of `slot`, on a timeline that is published from
+    /// the decode time `first_us` on.
+    pub fn extract_due_cues(&mut self, slot: &Slot, first_us: i64) -> Vec<PendingCue> {
         let later_at_us =
             (self.feed.progress.as_mut()).and_then(|progress| progress.find_later_arrival_us(slot));
         let is_segmented = self.feed.coverage.is_some();
@@ -174,7 +177,15 @@ impl ActiveFeed<'_> {
                 1..=MAX_TRAILING_US => is_segmented && start_us >= slot.segment.decode_time_us,
                 _ => false,
             };
+            // A passed cue may follow a step back of the timestamps, whose media the stream has not reached.
+            let end_us = start_us + (pending.cue.end_us - pending.cue.start_us);
+            let awaits_step = self.run_media.is_some_and(|media| {
+                let lead_us = pending.arrived_at_us - media.last_arrival_us;
+                (end_us <= slot.range_us.start && lead_us > 0)
+                    || (end_us <= first_us.min(media.start_us) && lead_us > -MAX_DELAY_US)
+            });
             is_own
+                && (pending.is_prepared || !awaits_step)
                 && later_at_us.is_none_or(|time_us| pending.arrived_at_us < time_us)
                 && self.arrivals_us.contains(&pending.arrived_at_us)
                 && start_us < slot.range_us.end
@@ -249,4 +260,28 @@ pub(super) struct ActiveFeed<'a> {
     pub arrivals_us: Range<i64>,
     /// A cue that arrived later may be of a run that the origins do not know yet.
     pub received_at_us: i64,
+    /// Only for a named run, which can continue in another source.
+    pub run_media: Option<SourceMedia>,
+}
+
+/// What the published source has stored.
+#[derive(Clone, Copy)]
+pub(super) struct SourceMedia {
+    /// The lowest decode time.
+    pub start_us: i64,
+    /// That of the leading track's newest part.
+    pub last_arrival_us: i64,
+}
+
+impl SourceMedia {
+    pub fn new(source: &Source) -> Option<Self> {
+        let first_parts = source
+            .tracks
+            .values()
+            .filter_map(|track| track.parts.front());
+        Some(Self {
+            start_us: first_parts.map(|part| part.start_us).min()?,
+            last_arrival_us: source.find_newest_leading_part()?.arrived_at_us,
+        })
+    }
 }

@@ -98,7 +98,7 @@ impl Follower<'_, '_> {
             });
         let select_reference = |msn| {
             let (segment, is_decided) = find_candidate(stream, msn, max_lead_us)?;
-            (is_decided || self.completes_track()).then_some(segment)
+            (is_decided || self.completes_track() || self.ends_sender).then_some(segment)
         };
         let reference = match select_reference(msn).filter(|_| msn < end_msn) {
             Some(reference) => reference,

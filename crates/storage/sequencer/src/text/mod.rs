@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use upload::{CueClock, TextExtent, TextSection, TextSender, TextUpload};
 
 use self::{
-    feed::{ActiveFeed, Arrival, Feed, count_cue_bytes, merge_descriptions},
+    feed::{ActiveFeed, Arrival, Feed, SourceMedia, count_cue_bytes, merge_descriptions},
     follower::{
         Follower, create_header, find_reference, get_segment_duration_us, get_segment_times,
     },
@@ -228,6 +228,8 @@ impl Sequencer {
         let (epoch, is_v4) = (stream.epoch, self.rule_version() >= RuleVersion::V4);
         let span = is_v4.then(|| self.find_published_span(epoch)).flatten();
         let has_tracks = stream.definition.text_track_ids().next().is_some();
+        // A source can be selected and left again without having published anything.
+        let has_media = span.is_some() || !is_v4;
         if let Some(span) = span {
             (self.text.0.entry(name.into()).or_default()).record_span(span);
         }
@@ -241,7 +243,9 @@ impl Sequencer {
             self.publish_events((name, epoch), &mut text, !may_wait, records);
         }
         let timelines = self.list_timelines(name, &owner, &text);
-        (self.edit_epoch(epoch, records)).describe_text_tracks(&text, &timelines);
+        if has_media {
+            (self.edit_epoch(epoch, records)).describe_text_tracks(&text, &timelines);
+        }
         self.extend_text_tracks(
             (name, epoch),
             &mut text,
@@ -307,14 +311,23 @@ impl Sequencer {
                                     time: Option<LogTime>| {
                 let timelines = sequencer.list_timelines(name, owner, text);
                 // Without `time`, the next source is known, or the stream ends.
-                let received_at_us = (owner.source.as_ref().filter(|_| time.is_some()))
-                    .and_then(|id| sequencer.get_source(name, id))
+                let source = (owner.source.as_ref()).and_then(|id| sequencer.get_source(name, id));
+                let received_at_us = (source.filter(|_| time.is_some()))
                     .map_or(i64::MAX, Source::get_newest_arrival_us);
+                let media = source
+                    .filter(|_| !is_last_command)
+                    .and_then(SourceMedia::new);
                 let mut follower = Follower {
                     editor: &mut sequencer.edit_epoch(epoch, records),
                     track,
                     schedule,
-                    feeds: select_feeds(text, &definition, track, &timelines, received_at_us),
+                    feeds: select_feeds(
+                        text,
+                        &definition,
+                        track,
+                        &timelines,
+                        (received_at_us, media),
+                    ),
                     is_last_command,
                     ends_sender: !may_wait && !is_last_command,
                 };
@@ -453,7 +466,7 @@ fn select_feeds<'a>(
     definition: &StreamDefinition,
     track: TrackId,
     timelines: &Timelines,
-    received_at_us: i64,
+    (received_at_us, media): (i64, Option<SourceMedia>),
 ) -> Vec<ActiveFeed<'a>> {
     let track = &definition.tracks[usize::from(track)];
     let feeds = text
@@ -468,6 +481,7 @@ fn select_feeds<'a>(
                 feed,
                 arrivals_us,
                 received_at_us: if is_unnamed { received_at_us } else { i64::MAX },
+                run_media: media.filter(|_| matches!(timeline, FeedTimeline::Run(_))),
             })
         });
     feeds.collect()

@@ -188,7 +188,7 @@ impl Placement {
         published_us: &Range<i64>,
     ) -> Vec<DueCue> {
         let (start_us, mut due) = (slot.range_us.start, Vec::new());
-        let pending_cues = active.extract_due_cues(slot);
+        let pending_cues = active.extract_due_cues(slot, published_us.start);
         if pending_cues.is_empty() {
             return due;
         }
@@ -279,7 +279,13 @@ impl Placement {
             let mut cue = due.cue.clone();
             // A cue that has passed stays so, whatever the delay of others.
             if is_movable && cue.end_us + due.lateness_us > slot.range_us.start {
-                cue = cue.shift_time(self.update_delay_us(&due, slot));
+                let delay_us = self.update_delay_us(&due, slot);
+                // The run may have no further video, so a punctual cue rather overlaps a late one.
+                let keeps_times = slot.is_newest
+                    && !slot.is_exclusive
+                    && due.lateness_us == 0
+                    && cue.start_us + delay_us >= slot.range_us.end;
+                cue = cue.shift_time(if keeps_times { 0 } else { delay_us });
             }
             // An earlier part of the segment must not gain a cue.
             if slot.range_us.start > slot.segment.decode_time_us {

@@ -10,6 +10,8 @@ pub(super) struct Progress {
     time_us: i64,
     clock: CueClock,
     segment_number: Option<u64>,
+    #[serde(default)]
+    arrived_at_us: i64,
     /// The time before a step back that the video has not made yet, and the arrival of that step.
     step: Option<(i64, i64)>,
 }
@@ -41,6 +43,18 @@ impl Progress {
             {
                 return previous;
             }
+            // Another upload, or another gateway's, has overtaken this one.
+            Some(old)
+                if arrived_at_us < old.arrived_at_us && segment_number <= old.segment_number =>
+            {
+                let is_before_step = old.time_us < time_us
+                    && (old.step).is_none_or(|(before_us, _)| before_us <= time_us);
+                let step = is_before_step.then_some((time_us, arrived_at_us + 1));
+                return Some(Self {
+                    step: step.or(old.step),
+                    ..old
+                });
+            }
             // A fragment that is only repeated looks like a step, until the next one follows.
             Some(old) => (old.step.or(Some((old.time_us, arrived_at_us))))
                 .filter(|(before_us, _)| end_us < *before_us),
@@ -50,6 +64,7 @@ impl Progress {
             time_us,
             clock: upload.clock,
             segment_number,
+            arrived_at_us,
             step,
         })
     }

@@ -116,7 +116,7 @@ impl Sequencer {
         else {
             return;
         };
-        let horizon_us = span.published_at_us - STANDBY_RETENTION_US;
+        let horizon_us = span.extent.last_arrival_us - STANDBY_RETENTION_US;
         let passed_us = source.find_time_at_arrival_us(horizon_us);
         // Without a name, an earlier run has no later use for its uploads either.
         let start_us = (self.find_source_arrivals(name, &span.source, &key.0))
@@ -196,7 +196,7 @@ impl Sequencer {
         self.text.0.entry(name.into()).or_default().feeds = feeds;
     }
 
-    fn is_published(&self, name: &str, timeline: &FeedTimeline) -> bool {
+    pub(super) fn is_published(&self, name: &str, timeline: &FeedTimeline) -> bool {
         (self.timeline.find_stream(name)).is_some_and(|stream| {
             self.find_arrivals(name, &self.get_owner(stream), timeline)
                 .is_some()

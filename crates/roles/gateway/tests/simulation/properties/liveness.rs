@@ -176,7 +176,7 @@ impl Checker<'_> {
         let rivals = (final_runs.clone())
             .map(list_roles)
             .filter(|roles| !roles.is_subset(&own_roles));
-        let roles = rivals.fold(own_roles.clone(), |roles, other| &roles & &other);
+        let roles = (rivals.clone()).fold(own_roles.clone(), |roles, other| &roles & &other);
         let times_us = (faults_end_us, deadline_us);
         // A gateway may use a section that it has failed to store. If that gives a run a track that `run`
         // lacks, all tracks of that run whose section has arrived may be published instead.
@@ -186,7 +186,19 @@ impl Checker<'_> {
                     && self.input.has_unstored_section(other.settings.id, index)
             })
         });
-        let result = self.check_roles_resume(&roles, times_us);
+        // If the runs have no common track, all tracks of one of them resume.
+        let result = match roles.is_empty() {
+            true => rivals.fold(
+                self.check_roles_resume(&own_roles, times_us),
+                |result, roles| {
+                    result.or_else(|violation| {
+                        self.check_roles_resume(&roles, times_us)
+                            .map_err(|_| violation)
+                    })
+                },
+            ),
+            false => self.check_roles_resume(&roles, times_us),
+        };
         if result.is_err()
             && alternatives.any(|other| {
                 let tracks = other
@@ -200,7 +212,7 @@ impl Checker<'_> {
         {
             return Ok(1);
         }
-        result.map(|()| (!roles.is_empty()).into())
+        result.map(|()| 1)
     }
 
     fn check_roles_resume(

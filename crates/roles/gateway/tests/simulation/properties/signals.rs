@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use super::{Checker, Verdict, require};
+use super::{Checker, Verdict, output::PublishedSample, require};
 use crate::{
     history::OperationKind,
-    media::SECOND_US,
+    media::{SECOND_US, SampleId},
     scenario::FaultKind,
     signals::{Signal, TEXT_TRACK, list_signals},
 };
 
 /// The tracks of one segment, and the two sides of a locked switch, differ by less.
-const DATE_TOLERANCE_US: u64 = 250_000;
+const DATE_TOLERANCE_US: i64 = 250_000;
 
 impl Checker<'_> {
     /// Judges the stream at the end, so it skips the scenarios that remove a part of it.
@@ -38,6 +38,7 @@ impl Checker<'_> {
             return Ok(false);
         };
         let samples = self.output.tracks.iter().flatten();
+        let published = samples.clone().find(|sample| sample.id == signal.sample);
         let mut cue_starts = BTreeSet::new();
         let text = stream.definition.find_track(TEXT_TRACK);
         for segment in
@@ -47,8 +48,14 @@ impl Checker<'_> {
                 let media =
                     (samples.clone()).filter(|sample| sample.header.msn == segment.header.msn);
                 let runs = BTreeSet::from_iter(media.map(|sample| sample.id.run));
+                // Locked runs have one timeline, on which a cue lasts across a switch.
+                let is_on_timeline = samples
+                    .clone()
+                    .any(|sample| sample.id.run == signal.sample.run)
+                    && self.scenario.runs[signal.sample.run].settings.is_locked
+                    && cue.start_us == signal.decode_time_us;
                 require!(
-                    runs.is_empty() || runs.contains(&signal.sample.run),
+                    runs.is_empty() || runs.contains(&signal.sample.run) || is_on_timeline,
                     "8: cue on another run",
                     "{signal:?} is in msn {} of the runs {runs:?}",
                     segment.header.msn
@@ -72,34 +79,57 @@ impl Checker<'_> {
             "{signal:?} has the dates {dates_us:?}"
         );
 
-        let published = samples.clone().find(|sample| sample.id == signal.sample);
         let stored_at_us = self.history.signal_times_us.get(&label);
-        let Some(sample) = published
-            .filter(|sample| stored_at_us.is_some_and(|&time_us| time_us < sample.time_us))
+        let Some((sample, &stored_at_us)) =
+            (published.zip(stored_at_us)).filter(|(sample, time_us)| **time_us < sample.time_us)
         else {
             return Ok(false);
         };
-        let header = sample.header;
-        let date_us =
-            header.date_us + signal.decode_time_us - header.decode_time_us.unwrap() as i64;
         require!(
             !dates_us.is_empty(),
             "8: event lost",
             "{signal:?}, {sample:?}"
         );
+        // Another track can have had the same instant in an earlier period.
+        let mut simultaneous = samples.clone().filter(|other| {
+            let duration_us = self.scenario.get_track(other.id).get_sample_duration_us();
+            other.id.run == sample.id.run
+                && (0..=duration_us)
+                    .contains(&(sample.id.capture_time_us - other.id.capture_time_us))
+                && (self.compute_decode_time_us(other.id) - signal.decode_time_us).abs()
+                    <= duration_us
+        });
+        let compute_error_us = |PublishedSample { header, .. }: &PublishedSample| {
+            dates_us[0]
+                - (header.date_us + signal.decode_time_us - header.decode_time_us.unwrap() as i64)
+        };
         require!(
-            dates_us[0].abs_diff(date_us) <= DATE_TOLERANCE_US,
+            simultaneous.any(|other| compute_error_us(other).abs() <= DATE_TOLERANCE_US),
             "8: event at another time",
             "{signal:?} is {} us after {sample:?}",
-            dates_us[0] - date_us
+            compute_error_us(sample)
         );
-        // Text awaits the rest of the stream's last segment.
-        let is_last = samples.clone().all(|other| other.header.msn <= header.msn);
+        // A published text part never changes. Its period can have passed the cue's time in another track, either
+        // before the cue was stored, or with a locked run and so with that run's cues.
+        let is_passed = samples.clone().any(|other| {
+            other.header.discontinuity_sequence == sample.header.discontinuity_sequence
+                && self.compute_decode_time_us(other.id) >= signal.decode_time_us
+                && other.time_us
+                    <= if other.id.run == sample.id.run {
+                        stored_at_us
+                    } else {
+                        sample.time_us
+                    }
+        });
         require!(
-            is_last || !cue_starts.is_empty(),
+            is_passed || !cue_starts.is_empty(),
             "8: cue lost",
             "{signal:?}, {sample:?}"
         );
         Ok(true)
+    }
+
+    fn compute_decode_time_us(&self, id: SampleId) -> i64 {
+        self.scenario.get_track(id).compute_decode_time_us(id.index)
     }
 }

@@ -206,6 +206,7 @@ fn other_messages_are_refused_at_their_limit_and_leave_room_for_breaks() {
         Some(4096)
     );
     send_event(7, START).unwrap();
+    fixture.run_until(4400 * 1000);
     let newest = fixture.get_stream().events.last().unwrap();
     assert_eq!(
         newest.event.content.get_signal(),
@@ -234,4 +235,71 @@ fn breaks_of_two_types_may_have_one_identifier() {
         run_with_events(&[create_encoder("A", "g1", 0..28_000)], events.into()),
         "Out(1)@5 Out(1)@5 Out(1)@5 In(1)@9#2 In(1)@13#3 In(1)@13#1"
     );
+}
+
+#[test]
+fn event_beside_a_step_back_has_the_date_of_its_own_side() {
+    for (step_s, lead_ms) in [(2, 0), (2, 400), (2, -500), (4, 0), (12, 0), (12, -3000)] {
+        let encoders = [
+            create_encoder("A", "g1", 0..12_000),
+            Encoder {
+                first_decode_time_us: (12 - step_s) * SECOND,
+                ..create_encoder("A.1", "g1", 12_000..24_000)
+            },
+        ];
+        let events = [(10, 10), (12, 12 - step_s), (14, 14 - step_s)].map(|(date_s, time_s)| {
+            let descriptor = (date_s as u32, IDENTIFICATION, 0);
+            let event = create_event((time_s * 1000, time_s * 1000), &[descriptor]);
+            (date_s * 1000 + 390 - lead_ms, event)
+        });
+        assert_eq!(
+            run_with_events(&encoders, events.into()),
+            "Other@10 Other@12 Other@14",
+            "step_s={step_s}, lead_ms={lead_ms}"
+        );
+    }
+}
+
+#[test]
+fn standby_lists_no_event_for_media_that_another_run_has_published() {
+    let encoders = [
+        create_encoder("B", "g2", 0..12_000),
+        create_encoder("A", "g1", 1000..28_000),
+    ];
+    let descriptors = [
+        (8, (1, IDENTIFICATION, 0)),
+        (8, (2, START, 1)),
+        (9, (3, START, 20)),
+        (10, (4, END, 0)),
+        (11, (5, IDENTIFICATION, 0)),
+        (14, (6, IDENTIFICATION, 0)),
+    ];
+    let events = descriptors.map(|(time_s, descriptor)| {
+        let event = create_event((time_s * 1000, time_s * 1000), &[descriptor]);
+        (time_s * 1000 + 1000, event)
+    });
+    assert_eq!(
+        run_with_events(&encoders, events.into()),
+        "Out(3)@10 In(4)@11 Other@12 Other@15"
+    );
+}
+
+#[test]
+fn early_event_is_listed_before_its_media() {
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..20_000)]);
+    fixture.run_until(4 * SECOND);
+    let event = create_event((16_000, 16_000), &[(1, START, 2)]);
+    send_events(&mut fixture, create_event_upload("A", vec![event])).unwrap();
+    fixture.run_until(9 * SECOND);
+    assert_eq!(fixture.get_stream().events.len(), 1);
+}
+
+#[test]
+fn late_event_is_listed_without_further_media() {
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..8000)]);
+    fixture.run_until(9 * SECOND);
+    let event = create_event((6000, 6000), &[(1, START, 2)]);
+    send_events(&mut fixture, create_event_upload("A", vec![event])).unwrap();
+    fixture.run_until(15 * SECOND);
+    assert_eq!(fixture.get_stream().events.len(), 1);
 }

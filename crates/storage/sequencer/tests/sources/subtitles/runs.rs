@@ -189,6 +189,22 @@ fn cues_ahead_of_a_step_back_wait_for_their_video() {
 }
 
 #[test]
+fn cue_without_a_segment_number_follows_a_step_back() {
+    for delay_ms in [10, 200, 390] {
+        let encoders = [
+            create_encoder("A", "g1", 0..12_000),
+            create_encoder("A.1", "g1", 12_000..18_000),
+        ];
+        let uploads = vec![
+            create_cue("A", 10_000, (10_000, 11_000, "before")),
+            create_cue("A", 12_000 + delay_ms, (0, 1000, "after")),
+        ];
+        let fixture = run_with_text(Fixture::new(&encoders), uploads, 19);
+        assert_eq!(describe_cues(&fixture), "before@100-110 | after@0-10");
+    }
+}
+
+#[test]
 fn repeated_fragment_is_no_step_back() {
     let encoder = create_encoder("A", "g1", 0..10_000);
     let mut uploads = list_segments(&encoder, -2500);
