@@ -9,6 +9,36 @@ table. `cargo run --release -p livetier-checker --example phase_times RESULTS` p
 publisher's record and the players' histories. The machines are AMD EPYC VMs on shared hosts. Their network is a tunnel,
 which one user-space thread on each machine carries.
 
+## Tenths on quieter hosts
+
+**The question.** Edges now limit their rewinds at each shield, shed later, and steer more viewers to a late edge. Does a tenth pass with that?
+One machine carries a sixth of this load. Each run had 300,000 players, 12 edges with 5 threads and 8 vCPUs, and every fault.
+
+**At 0554578a it failed, but for the first time it was not void.** The slowest of 21 fleet machines lagged by 6 ms. Nobody was refused or shed, and nobody stalled in the rewind surge.
+But 1.05% of the viewers stalled, against a limit of 0.5%, and 7 reloads broke P3b at 257 s.
+
+| Steal time over the run, % | Origins | Shields | Edges | Fleet | The worst second of any machine |
+|---|---|---|---|---|---|
+| 0554578a: median (highest) | 3 (7) | 1 (3) | 4 (15) | 3 (10) | 54 |
+
+| Period | Region | Limit, ms | Typical part: the median fleet machine, the one at 90%, the last | Slowest 1% | Stalls |
+|---|---|---|---|---|---|
+| Steady, 167 to 177 s | Europe | 56 | 81, 90, 90 | 147, 163, 196 | 0 |
+| | Americas | 96 | 122, 131, 131 | 196, 196, 196 | 0 |
+| | Asia | 136 | 180, 180, 180 | 294, 360, 360 | 0 |
+| One provider, 250 to 275 s | Europe | 105 | 122, 131, 147 | 245, 262, 262 | 10 |
+| | Americas | 145 | 163, 180, 180 | 294, 327, 327 | 54 |
+| | Asia | 185 | 245, 245, 245 | 393, 458, 458 | **1,514** |
+| The surge, 335 to 345 s | Europe | 56 | 81, 90, 98 | 147, 163, 163 | 0 |
+
+A steady edge computed for 14% of its machine's time, the tunnel and the sampler for 8%, and 75% was idle. With one provider those were 23, 11 and 60%.
+
+**Why the last were last.** Of 3,303 stalls, 3,232 were in Asia, and most of those on one of its three fleet machines, whose neighbours had few.
+The region's surviving edge had 14% steal time, and its machine retransmitted 0.9% of its TCP segments, against 0.2% at the median survivor. Its busiest thread ran for about 40% of the time.
+By our reading, the tunnel's one flow between those two machines, of 670 Mbit/s, lost packets. The counters include the tunnel's own segments, so they cannot prove that.
+
+**A fault of the tool.** Stopping all hosts at once gave 21 violations of P5b, from shields that lost their origins during the shutdown. Each host now records its stop as a fault.
+
 ## The whole event at d6560b3b
 
 **The question.** Two tenths, [below](#two-tenths-at-040), stalled almost only on machines with much steal time. But a shield had 1 or 2 edges there. Does the loss of all

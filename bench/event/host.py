@@ -15,6 +15,8 @@ from .plan import Fault, Member
 from .prepare import read_nodes
 
 AUDITED_PART_COUNT = 10_000
+# The time within which the operator stops all hosts.
+SHUTDOWN_S = 600
 
 
 @dataclass
@@ -41,7 +43,10 @@ class Host:
         try:
             await tasks
         except asyncio.CancelledError:
-            pass
+            # Hosts stop at different moments, and the others lose their paths meanwhile.
+            stop_time = time.time()
+            for node in (member for member in members if member.is_node):
+                self.record_fault("kill", node, stop_time, stop_time + SHUTDOWN_S)
         finally:
             sampling.cancel()
             for process in self.processes:
@@ -140,15 +145,13 @@ class Host:
                     shutil.rmtree(self.directory / data_directory)
                 await self.sleep_until(fault.end_s)
                 process = await self.start_node(node)
-        record = {
-            "kind": fault.kind,
-            "target": node.name,
-            "start": start,
-            "end": time.time(),
-        }
+        self.record_fault(fault.kind, node, start, time.time())
+        return process
+
+    def record_fault(self, kind: str, node: Member, start: float, end: float) -> None:
+        record = {"kind": kind, "target": node.name, "start": start, "end": end}
         with (self.output_directory / "faults.jsonl").open("a") as output:
             print(json.dumps(record), file=output)
-        return process
 
     def evict_cache(self, node: Member) -> None:
         address = read_nodes(self.directory)[node.name]["admin"]["advertise"]
