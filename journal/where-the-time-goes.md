@@ -280,5 +280,5 @@ The typical part reaches a viewer in 1.6 to 1.8 times the limit in a tenth, and 
 The tail is far from the limit, for three reasons.
 
 1. **The rewind surge on shields that are short of capacity.** Refused fetches keep the shields busy, and live reloads are then refused as stale. An edge should send fewer rewind fetches when most of them fail.
-2. **Packets.** In the whole event a node's tunnel is typically busier than its busiest thread, and an edge [does not notice](../docs/known-issues.md) a link that small responses fill.
+2. **Packets.** In the whole event a node's tunnel is typically busier than its busiest thread, and an edge [did not notice](bugs/e30-small-responses-fill-the-link.md) a link that small responses fill.
 3. **Steal time.** One slow thread among several hundred voids a run, and in the tenths hardly a viewer stalled without it. A passing run needs dedicated hosts.

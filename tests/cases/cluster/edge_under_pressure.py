@@ -8,6 +8,7 @@ Trigger: the argument selects a file of tests/cases/edge/, which is scaled to ru
   retrying-arrivals 400 viewers join 200 in 3 s, under a constant CPU quota. In the control none join.
   link-saturation   the audience grows to 123% of a link with a queue of 100 ms (needs root). In the control it is 47%.
   short-queue       the audience uses 57% of a link with a queue of 12 ms (needs root), or of 400 ms in the control.
+  small-responses   parts of 5 kB outgrow a link with an MTU of 1500 (needs root). In the control they use 45% of it.
   failover-silent   one of two lightly loaded edges is paused. In the control it is killed.
   scattered-rewind  rewinders spread over a window that exceeds the caches. In the control the caches hold it.
 Expected: P2a, P3a and P3b hold, and at least 99% of the protected viewers never stall. These are the oldest, the
@@ -15,6 +16,7 @@ moved or the rewinding viewers. A void run exits with 3.
 """
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -50,6 +52,10 @@ def run_mode(directory, mode):
         return run_behind_link(directory, remove_group(text, "arrivals"), 500, 100, 63)
     if mode == "link-saturation":
         return run_behind_link(directory, text, 500, 100, 163)
+    if mode == "small-responses":
+        os.environ["LINK_MTU"] = "1500"
+        text, viewer_count = (remove_group(text, "arrivals"), 250) if IS_CONTROL else (text, 650)
+        return run_behind_link(directory, text, 100, 100, viewer_count)
     if mode == "short-queue":
         return run_behind_link(directory, remove_group(text, "arrivals"), 1000, 400 if IS_CONTROL else 12, 152)
     if mode in ("half-cpu", "whole-segments"):

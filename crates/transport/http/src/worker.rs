@@ -13,7 +13,7 @@ use mio::{Events, Interest, Poll, Token};
 
 use crate::connection::{Buffers, CloseReason, Connection};
 use crate::prefetch::prefetch_value;
-use crate::scheduler::{LARGE_WRITE_BYTES, LinkClock, SAMPLE_INTERVAL, Turn, TurnKind, TurnReport};
+use crate::scheduler::{LinkClock, SAMPLE_INTERVAL, Turn, TurnKind, TurnReport};
 use crate::server::WorkerStatus;
 use crate::session::Session;
 use crate::table::ConnectionTable;
@@ -294,7 +294,7 @@ impl<H: Handler> Worker<H> {
             self.handler.record_sent_bytes(state, report.sent_bytes);
         }
         self.table.step_time = Instant::now();
-        if report.sent_bytes >= LARGE_WRITE_BYTES {
+        if self.table.scheduler.may_probe_write(report.sent_bytes) {
             self.table.probe_write(index, report.sent_bytes);
         }
         self.table

@@ -9,6 +9,8 @@ use crate::STARTUP_DURATION;
 
 /// More than the documents and the small bodies of one round.
 pub const LARGE_WRITE_BYTES: u64 = 16 * 1024;
+/// Two segments at an MTU of 1500, which a receiver acknowledges without a delay.
+const MIN_PROBE_BYTES: u64 = 2 * 1448;
 /// A request costs about as much time as this much output.
 pub const REQUEST_COST_BYTES: u64 = 16 * 1024;
 /// The same for a turn, with its system calls and cache misses.
@@ -196,6 +198,13 @@ impl Scheduler {
         if report.has_more_work || (report.was_limited && is_admitted) {
             self.schedule_input(index, now);
         }
+    }
+
+    /// Whether a write of `byte_count` bytes may probe the link. Small writes say less about its losses, so
+    /// they do that only where they are the usual ones.
+    pub fn may_probe_write(&self, byte_count: u64) -> bool {
+        byte_count >= LARGE_WRITE_BYTES
+            || (byte_count >= MIN_PROBE_BYTES && self.protection.is_bound_by_requests())
     }
 
     /// Returns the connection that is likely to get the next turn.

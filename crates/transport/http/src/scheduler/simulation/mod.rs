@@ -10,6 +10,8 @@ use self::client::{Player, Profile};
 use self::world::{CAPACITY, CLIENT_BYTES_PER_S, Group, Outcome, Setup, simulate};
 
 const SEEDS: Range<u64> = 0..3;
+/// A part of audio at 128 kbit/s.
+const SMALL_PART_LENGTH: usize = 5333;
 const MIXED_PROFILES: &[Profile] = {
     use Profile::{Hints as H, NoHints as N, WholeSegments as W};
     &[H, H, H, H, H, N, N, N, N, W]
@@ -411,8 +413,30 @@ fn full_link_disturbs_no_established_client_and_keeps_its_queue_short() {
 }
 
 #[test]
+fn link_that_small_responses_fill_refuses_the_excess_and_keeps_its_queue_short() {
+    let setup = Setup {
+        part_length: Some(SMALL_PART_LENGTH),
+        link_bytes_per_s: Some(10e6),
+        ..create_setup(0.3, &[create_group(0.6, 16.0..26.0)])
+    };
+    check_setup(&setup, |outcome| {
+        for players in &outcome.groups[..2] {
+            assert!(compute_percent(players, |player| !player.has_stalled) >= 98);
+        }
+        assert!(compute_percent(&outcome.groups[2], |player| player.was_refused) > 50);
+        assert_admitted_share(outcome, 26..36, 0.4);
+        assert!(outcome.max_link_delay < Duration::from_millis(100));
+    });
+}
+
+#[test]
 fn jitter_of_the_clients_own_paths_is_no_full_link() {
-    let mut setup = create_setup(0.8, &[]);
-    (setup.groups.iter_mut()).for_each(|group| group.jitter_share = 1.0);
-    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+    for (part_length, capacity_share) in [(None, 0.8), (Some(SMALL_PART_LENGTH), 1.5)] {
+        let mut setup = Setup {
+            part_length,
+            ..create_setup(capacity_share, &[])
+        };
+        (setup.groups.iter_mut()).for_each(|group| group.jitter_share = 1.0);
+        check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+    }
 }

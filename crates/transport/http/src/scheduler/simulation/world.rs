@@ -11,9 +11,7 @@ use super::client::{
 };
 use crate::batch::Batch;
 use crate::exchange::Exchange;
-use crate::scheduler::{
-    LARGE_WRITE_BYTES, LinkClock, SAMPLE_INTERVAL, Scheduler, Turn, TurnKind, TurnReport,
-};
+use crate::scheduler::{LinkClock, SAMPLE_INTERVAL, Scheduler, Turn, TurnKind, TurnReport};
 use crate::socket_progress::SocketProgress;
 use crate::{Applicant, Chunk, Method, ResponseHead, Round, Seniority, StatusCode};
 
@@ -71,6 +69,8 @@ pub struct Setup {
     pub link_bytes_per_s: Option<f64>,
     pub is_link_rate_known: bool,
     pub has_spare_server: bool,
+    /// The bytes per part interval of every client, instead of [`PART_LENGTHS`].
+    pub part_length: Option<usize>,
     /// The processor's speed changes about once a second, by a factor that differs from 1 by up to this.
     pub speed_noise: f64,
 }
@@ -220,7 +220,8 @@ impl World<'_> {
                 self.clients.push(Client {
                     group: group_index,
                     player: Player::new(profile),
-                    part_length: PART_LENGTHS[index % PART_LENGTHS.len()],
+                    part_length: (self.setup.part_length)
+                        .unwrap_or(PART_LENGTHS[index % PART_LENGTHS.len()]),
                     has_jitter: self.rng.random_bool(group.jitter_share),
                     has_slow_link: self.rng.random_bool(group.slow_link_share),
                     connection: None,
@@ -547,7 +548,7 @@ impl World<'_> {
         let duration_s = byte_count as f64 / self.setup.link_bytes_per_s.unwrap_or(f64::INFINITY);
         self.link_free_time = first_byte_time + Duration::from_secs_f64(duration_s);
         connection.written_bytes += byte_count;
-        if byte_count >= LARGE_WRITE_BYTES {
+        if self.scheduler.may_probe_write(byte_count) {
             let max_jitter_ms = 40 * u64::from(self.clients[connection.client].has_jitter);
             let jitter = Duration::from_millis(self.rng.random_range(0..=max_jitter_ms));
             connection.write_offset = connection.written_bytes - byte_count;
