@@ -27,6 +27,8 @@ const MAX_PLAYLIST_LAG: Duration = Duration::from_secs(3);
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
 /// Each attempt waits this long, so it must be well below the shortest timeout of a player: 600 ms in `web/`.
 const END_TAG_DELAY: Duration = Duration::from_millis(300);
+/// Exceeds the plain reload of the video. It has the same upper bound as [`END_TAG_DELAY`].
+const PAUSED_TEXT_DELAY: Duration = Duration::from_millis(300);
 /// In part targets. A key frame overruns its interval by 0.6 on a saturated thread, and by 1 on a link.
 const MAX_ROUND_DELAY: f64 = 0.75;
 
@@ -237,6 +239,16 @@ impl DecisionInputs<'_> {
                 Decision::Serve
             }
             None => self.hold(Decision::WaitForProbe, self.get_hold_confirmation()),
+        }
+    }
+
+    /// Decides about a plain reload of text while the encoder pauses. After a change of pathway, hls.js would
+    /// otherwise send its blocking reloads of text, audio and video at once, and three timeouts are fatal.
+    pub fn decide_paused_text(&self, needs_barrier: bool) -> Decision {
+        let is_due = self.now >= self.arrived_at + PAUSED_TEXT_DELAY || self.timeline.is_closing;
+        match self.decide_playlist(None, needs_barrier) {
+            Decision::Serve if !is_due => Decision::WaitForProbe,
+            decision => decision,
         }
     }
 

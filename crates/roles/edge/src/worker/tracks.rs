@@ -273,6 +273,13 @@ impl TrackService {
                 inputs.decide_ended_playlist(is_last_reload, needs_barrier)
             }
             Target::Playlist {
+                directive: None,
+                needs_barrier,
+                ..
+            } if stream.listing.definition.is_text(track) && stream.has_paused(now) => {
+                inputs.decide_paused_text(needs_barrier)
+            }
+            Target::Playlist {
                 directive,
                 needs_barrier,
                 ..
@@ -394,7 +401,11 @@ impl TrackService {
             && inputs.decide_playlist(directive, true) == Decision::Serve
         {
             request.arrived_at = arrived_at;
-            return self.handle_request(stream, request, now, responder);
+            match self.try_answer(stream, &request, now, responder) {
+                Decision::WaitForMedia => return hold_for_media(stream, request, responder),
+                Decision::WaitForProbe => {}
+                Decision::Serve | Decision::Refuse(_) => return,
+            }
         }
         request.may_request_probe = true;
         self.hold_for_probe(stream, request, responder);

@@ -204,6 +204,14 @@ impl StreamView {
         (now - listed_at.unwrap_or(now)).min(self.limits.part_target)
     }
 
+    /// Whether no part of audio or video has been listed for two part targets.
+    pub fn has_paused(&self, now: Instant) -> bool {
+        let definition = &self.listing.definition;
+        let is_recent = |listed_at| now - listed_at < 2 * self.limits.part_target;
+        (definition.track_ids().zip(&self.tracks))
+            .all(|(id, view)| definition.is_text(id) || !view.listed_at.is_some_and(is_recent))
+    }
+
     /// Describes the responses that the newest part of any track releases.
     fn describe_round(&self, spacing: Duration) -> Round {
         let positions = self.tracks.iter().map(|track| track.progress.last_listed);

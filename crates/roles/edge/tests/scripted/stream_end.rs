@@ -1,10 +1,16 @@
 //! The playlists and documents of a stream that has ended.
 
+use std::time::Duration;
+
 use livetier_cluster::testing::wait_until;
-use livetier_relay::testing::ProbeMode;
+use livetier_edge::testing::RequestId;
+use livetier_relay::{read_clock, testing::ProbeMode};
 use reqwest::Version;
 
-use crate::fixture::{STREAM, TestEdge};
+use crate::{
+    fixture::{STREAM, TestEdge},
+    playback::Playback,
+};
 
 test_both_versions!(
     edge_without_a_path_refuses_the_documents_of_an_ended_stream,
@@ -40,4 +46,24 @@ async fn delta_reload_that_is_held_at_the_end_gets_a_full_playlist(version: Vers
         playlist.contains("#EXT-X-ENDLIST") && !playlist.contains("#EXT-X-SKIP"),
         "{playlist}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_reload_of_a_clip_that_is_read_late_waits_for_its_end_tag() {
+    let mut playback = Playback::start(false).await;
+    let master = playback.fetch_text(0, "/master.m3u8?start=0&end=10").await;
+    let name = master.trim_end().rsplit('/').next().unwrap();
+    (playback.edge).set_turn_delay(Some(Duration::from_millis(250)));
+    let file = format!("{name}?_HLS_msn=6&_HLS_part=0");
+    let id = RequestId {
+        connection: 0,
+        stream: 1,
+    };
+    let target = format!("/live/{STREAM}/{}/v0/{file}", playback.epoch);
+    (playback.edge).send_request(id, &target, read_clock());
+    assert!(playback.edge.poll_response().is_none());
+    playback.edge.set_turn_delay(None);
+    playback.advance_time(150).await;
+    let (_, response) = playback.edge.poll_response().unwrap();
+    assert!(response.body.ends_with(b"#EXT-X-ENDLIST\n"));
 }

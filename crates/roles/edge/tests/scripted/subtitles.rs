@@ -2,11 +2,18 @@
 
 use std::time::Duration;
 
+use livetier_relay::{
+    read_clock,
+    testing::{ScriptedUpstream, build_definition},
+};
 use livetier_sequencer::{Command, text::TextUpload};
 use livetier_timeline::{Cue, TrackDefinition, TrackKind};
 use reqwest::Version;
 
-use crate::fixture::{STREAM, TestEdge};
+use crate::{
+    fixture::{STREAM, TestEdge},
+    playback::Playback,
+};
 
 test_both_versions!(
     text_is_released_with_its_video_and_never_changes,
@@ -16,6 +23,11 @@ test_both_versions!(
 /// Starts an edge with two parts of video, and the track `text` with a cue from 0.7 to 1.5 s.
 async fn start_edge(version: Version) -> TestEdge {
     let edge = TestEdge::start(version, 2).await;
+    add_text_track(&edge.upstream);
+    edge
+}
+
+fn add_text_track(upstream: &ScriptedUpstream) {
     let track = TrackDefinition {
         name: "text".into(),
         kind: TrackKind::Text,
@@ -46,9 +58,8 @@ async fn start_edge(version: Version) -> TestEdge {
             received_at_us: 0,
         },
     ] {
-        edge.upstream.apply_command(command).unwrap();
+        upstream.apply_command(command).unwrap();
     }
-    edge
 }
 
 async fn text_is_released_with_its_video_and_never_changes(version: Version) {
@@ -90,4 +101,29 @@ async fn reload_of_an_idle_text_track_is_held_until_its_part_exists(version: Ver
     let text = reload.await.unwrap().text().await.unwrap();
     let mut parts = text.lines().filter(|line| line.starts_with("#EXT-X-PART:"));
     assert!(parts.any(|line| line.contains("URI=\"p2.vtt\"")), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn plain_reload_of_text_is_delayed_only_while_the_encoder_pauses() {
+    let mut playback = Playback::start_without_media(build_definition(1));
+    playback.publish_segments(1).await;
+    add_text_track(&playback.upstream);
+    playback.fetch_text(0, "live.m3u8").await;
+    playback.publish_segments(1).await;
+    for (pause_ms, track, expected_ms) in [
+        (0, "text", 0..150),
+        (1600, "v0", 0..150),
+        (0, "text", 300..400),
+    ] {
+        for _ in 0..pause_ms / 40 {
+            playback.advance_time(40).await;
+        }
+        let (path, started_at) = (
+            format!("/{}/{track}/live.m3u8", playback.epoch),
+            read_clock(),
+        );
+        playback.fetch_text(0, &path).await;
+        let duration_ms = (read_clock() - started_at).as_millis();
+        assert!(expected_ms.contains(&duration_ms), "{track}: {duration_ms}");
+    }
 }
