@@ -37,6 +37,8 @@ pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Once its record has arrived, a held request must start within this time of the last proof that
 /// its part was uncommitted. The record itself may have been delayed.
 const HELD_START_TIMEOUT: Duration = Duration::from_millis(1350);
+/// A body is reset after this long without a byte from the upstream. The promise is 1.5 s.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_millis(1200);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(150);
 /// An upstream fetch that began later than this before the end of its request's wait would often be too late.
 const FETCH_ALLOWANCE: Duration = Duration::from_millis(200);
@@ -200,7 +202,7 @@ impl Shield {
                     .max(read_clock() + MIN_QUEUE_DELAY)
                     .min(deadline)
             });
-        let header = wait_for_header(&fills[0], deadline).await?;
+        let header = wait_for_header(&fills[0], request.offset, deadline).await?;
         if schedule.length <= SMALL_RESPONSE_BYTES {
             let _ = timeout(MAX_JOIN_DELAY, fills[fills.len() - 1].wait_for_result()).await;
         }
@@ -302,7 +304,7 @@ impl Shield {
         let mut body = if request.priority == Priority::Live {
             let fills = (self.relay).get_parts(request.key, 1, request.priority, requester, None);
             PartBody {
-                header: wait_for_header(&fills[0], deadline).await?,
+                header: wait_for_header(&fills[0], request.offset, deadline).await?,
                 following_headers: Vec::new(),
                 chunks: read_fills(fills),
             }
@@ -394,20 +396,33 @@ impl Source for Shield {
     }
 }
 
-/// Waits until `deadline` for the first bytes of `fill`.
-async fn wait_for_header(fill: &Arc<Fill>, deadline: Instant) -> Result<PartHeader, FetchError> {
-    timeout_at(deadline.into(), fill.create_reader().read_chunk())
-        .await
-        .or(Err(FetchError::UNAVAILABLE))?
-        .map_err(convert_error)?;
+/// Waits until `deadline` for the byte of `fill` at `offset`, or for its end.
+async fn wait_for_header(
+    fill: &Arc<Fill>,
+    offset: u32,
+    deadline: Instant,
+) -> Result<PartHeader, FetchError> {
+    let (mut reader, mut byte_count) = (fill.create_reader(), 0);
+    while byte_count <= offset as usize
+        && let Some(chunk) = (timeout_at(deadline.into(), reader.read_chunk()).await)
+            .or(Err(FetchError::UNAVAILABLE))?
+            .map_err(convert_error)?
+    {
+        byte_count += chunk.len();
+    }
     fill.get_header().ok_or(FetchError::UNAVAILABLE)
 }
 
-/// Returns the bytes of `fills` in order.
+/// Returns the bytes of `fills` in order. After [`BODY_IDLE_TIMEOUT`] it fails, and the fills continue.
 fn read_fills(fills: Vec<Arc<Fill>>) -> Chunks {
-    (stream::iter(fills).flat_map(|fill| fill.create_reader()))
-        .map_err(convert_error)
-        .boxed()
+    let chunks = stream::iter(fills).flat_map(|fill| fill.create_reader());
+    stream::try_unfold(chunks, async |mut chunks| {
+        let chunk = (timeout(BODY_IDLE_TIMEOUT, chunks.try_next()).await)
+            .or(Err(FetchError::UNAVAILABLE))?
+            .map_err(convert_error)?;
+        Ok(chunk.map(|chunk| (chunk, chunks)))
+    })
+    .boxed()
 }
 
 /// Like [`read_fills`], and joins the chunks that are ready together if all `length` bytes fit in one slice.

@@ -104,6 +104,32 @@ async fn cut_or_corrupted_body_resets_every_waiter_and_is_not_cached() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn body_whose_origin_stalls_is_reset_in_time_and_can_be_resumed() {
+    for priority in [Priority::Live, Priority::Join, Priority::Rewind] {
+        let fixture = Fixture::start(1, PART_LENGTH, None).await;
+        let script = fixture.origins[0].script_fetch(fixture.key);
+        script.send_chunk(fixture.bytes.slice(..1000));
+        let connection = fixture.connect_edge().await;
+        let response = fetch_part(&connection, fixture.key, priority).await;
+        let body = timeout(PROMISED_DELAY, read_body(response.unwrap())).await;
+        assert_eq!(body, Ok(None), "{priority:?}");
+        let request = FetchRequest {
+            offset: 1000,
+            ..FetchRequest::new(fixture.key, priority)
+        };
+        let result = timeout(PROMISED_DELAY, connection.fetch_part(request)).await;
+        assert_eq!(
+            result.unwrap().unwrap().err(),
+            Some(FetchError::UNAVAILABLE)
+        );
+        script.send_chunk(fixture.bytes.slice(1000..));
+        let response = connection.fetch_part(request).await.unwrap().unwrap();
+        assert_eq!(read_body(response).await, Some(fixture.bytes.slice(1000..)));
+        assert_eq!(fixture.count_origin_fetches(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cut_body_resumes_from_its_offset_on_another_origin() {
     let fixture = Fixture::start(2, PART_LENGTH, None).await;
     let script = fixture.origins[0].script_fetch(fixture.key);
