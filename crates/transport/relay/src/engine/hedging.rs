@@ -1,7 +1,6 @@
-//! The hedging rule: a fetch that does not progress waits for as long as the alternative would take.
+//! The hedging rule: a fetch that does not progress waits for as long as the alternative takes at least.
 //!
-//! A wrong guess then costs at most twice the time of the right one. A fetch from an upstream that is
-//! known to be impaired does not wait. Every other hedge is charged to a budget.
+//! A fetch from an upstream that is known to be impaired does not wait. Every other hedge is charged to a budget.
 
 use std::time::{Duration, Instant};
 
@@ -47,6 +46,8 @@ impl Hedger {
         let start = get_response_time(job, upstreams)?;
         let (earliest, is_urgent) = match (job.priority, is_stalled(job, upstreams)) {
             (_, true) => (start + CHECK_INTERVAL, true),
+            // A hedge must not delay the check at which a second origin becomes due.
+            (Priority::Live, false) if job.hedge_count > 0 => (now, true),
             (Priority::Live, false) => (start + MARGIN, true),
             (_, false) => (start.max(job.last_progress_at) + BULK_WAIT, false),
         };
@@ -131,10 +132,18 @@ impl Hedger {
         if is_stalled(job, upstreams) && is_better(target, job, upstreams) {
             return Some(idle_since + CHECK_INTERVAL);
         }
+        // The policy has already waited for a slow origin, however many peers were asked meanwhile.
+        if job.priority == Priority::Live
+            && target.is_origin
+            && (job.find_origin_attempt(upstreams))
+                .is_some_and(|(_, origin)| !origin.is_answer_late)
+        {
+            return Some(now);
+        }
         let backoff = job.hedge_count.saturating_sub(1).clamp(1, 4);
         Some(match job.priority {
             Priority::Live => (start + self.get_usual_wait() * backoff)
-                .max(job.due_at? + MARGIN + min_wait.max(target.estimate_fetch_duration())),
+                .max(job.due_at? + MARGIN + min_wait.max(target.estimate_min_fetch_duration())),
             Priority::Join | Priority::Rewind => idle_since + BULK_WAIT * backoff,
         })
     }

@@ -257,10 +257,6 @@ impl Engine {
             self.handle_tick();
         }
         self.update_prefetches();
-        if std::mem::take(&mut self.transfers.needs_prompt_retry) {
-            self.prefetcher.sweep_tracks();
-            self.update_prefetches();
-        }
         self.history
             .request_pages(&self.selection, &self.upstreams, &mut self.environment);
         self.is_warm = self.is_warm || (is_fresh && self.prefetcher.has_backfill_ended(now));

@@ -29,6 +29,8 @@ const MAX_TAIL_PARTS: usize = 128;
 /// A track starts no prefetch while this many of its live fetches are already older than the live
 /// tail. A node that falls behind therefore skips parts, and fetches them only on request.
 const MAX_OUTDATED_FETCHES: usize = 4;
+/// This many consecutive failures of a track's live fills are repeated at once, and later ones at the next sweep.
+const MAX_PROMPT_RETRIES: u8 = 3;
 /// A live tail delays readiness and the first listing for this long after one of its fills has failed. The part may be lost.
 const FAILED_TAIL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -51,6 +53,8 @@ struct TrackState {
     is_backfilled: bool,
     /// When a fill of the live tail first failed.
     first_failure_at: Option<Instant>,
+    /// The fills that have failed since one was complete.
+    failure_count: u8,
     /// Parts are listed as soon as they are committed, and fetched only on request.
     is_suspended: bool,
     /// The index of the newest part when the backfill began.
@@ -188,23 +192,25 @@ impl Prefetcher {
         environment: &mut Environment,
     ) {
         for (key, priority, is_complete) in transfers.take_finished_keys() {
-            let tracks = if is_complete {
-                &mut self.changed_tracks
-            } else {
-                &mut self.deferred_tracks
-            };
             let track = (key.epoch, key.track);
-            if let Some(state) = self.tracks.get_mut(&track)
-                && (priority == Priority::Live || state.indices.contains(&key.index))
-            {
-                state
-                    .obtained_indices
-                    .extend(is_complete.then_some(key.index));
-                if !is_complete {
-                    state.first_failure_at.get_or_insert(environment.now);
-                }
-                tracks.insert(track);
+            let Some(state) = (self.tracks.get_mut(&track))
+                .filter(|state| priority == Priority::Live || state.indices.contains(&key.index))
+            else {
+                continue;
+            };
+            if is_complete {
+                state.obtained_indices.insert(key.index);
+                state.failure_count = 0;
+            } else {
+                state.first_failure_at.get_or_insert(environment.now);
+                state.failure_count = state.failure_count.saturating_add(1);
             }
+            match is_complete
+                || (priority == Priority::Live && state.failure_count <= MAX_PROMPT_RETRIES)
+            {
+                true => self.changed_tracks.insert(track),
+                false => self.deferred_tracks.insert(track),
+            };
         }
         if self.changed_tracks.is_empty() {
             return;

@@ -40,8 +40,6 @@ pub(super) struct Transfers {
     obtained_parts: BTreeMap<PartKey, PartHeader>,
     /// The keys of ended jobs, each with whether its fill is complete.
     finished_keys: Vec<(PartKey, Priority, bool)>,
-    /// A fill was corrupt, and its next attempt will differ from the last.
-    pub(super) needs_prompt_retry: bool,
     hedger: Hedger,
 }
 
@@ -342,7 +340,6 @@ impl Transfers {
                     .filter(|_| job.has_several_suppliers);
                 for supplier in others.chain([last_supplier]) {
                     if let Some(upstream) = upstreams.get_mut(supplier) {
-                        self.needs_prompt_retry |= now >= upstream.suspect_until;
                         upstream.suspect_until = now + IDLE_TIMEOUT;
                     }
                 }

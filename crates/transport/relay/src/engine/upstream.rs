@@ -176,6 +176,11 @@ impl Upstream {
         self.min_round_trip.unwrap_or(MAX_CONFIRMATION_AGE) * FETCH_ROUND_TRIPS + self.ranked_delay
     }
 
+    /// The same if the part fits in the connection's congestion window.
+    pub(super) fn estimate_min_fetch_duration(&self) -> Duration {
+        self.min_round_trip.unwrap_or(MAX_CONFIRMATION_AGE) + self.ranked_delay
+    }
+
     /// Whether its connections were new at `instant`.
     pub(super) fn is_in_slow_start(&self, instant: Instant) -> bool {
         instant < self.connected_at + self.get_link_round_trip() * SLOW_START_ROUND_TRIPS

@@ -8,7 +8,9 @@ use livetier_timeline::{PartKey, Record};
 
 use crate::{
     network::{Connection, Network},
-    schedule::{Audience, EDGES, END_MS, Fault, ORIGINS, PART_INTERVAL_MS, SHIELDS, Schedule},
+    schedule::{
+        Audience, EDGES, END_MS, Fault, FaultKind, ORIGINS, PART_INTERVAL_MS, SHIELDS, Schedule,
+    },
 };
 
 /// A player needs a part this long after its commit, not counting the propagation delay.
@@ -238,10 +240,13 @@ impl Checker {
 
 /// Whether `edge` may be late at `time_ms`: it has no path that has worked for [`RECOVERY_MS`].
 pub fn is_excused(schedule: &Schedule, edge: usize, time_ms: u64) -> bool {
-    let is_recent = |fault: &Fault| time_ms <= fault.interval_ms.end + RECOVERY_MS;
+    let is_recent_media_fault = |fault: &Fault| {
+        matches!(fault.kind, FaultKind::RateCap | FaultKind::Corrupt)
+            && (fault.interval_ms.start..=fault.interval_ms.end + RECOVERY_MS).contains(&time_ms)
+    };
     time_ms < WARM_UP_MS
         || !schedule.has_path(edge, time_ms - RECOVERY_MS..time_ms + 1)
-        || (schedule.excuses_all_faults && schedule.faults.iter().any(is_recent))
+        || (schedule.excuses_media_faults && schedule.faults.iter().any(is_recent_media_fault))
 }
 
 /// Whether [`is_excused`] holds for all of `interval_ms`.

@@ -71,7 +71,7 @@ fn redundant_peers_do_not_echo_urgent_probes() {
             faults: Vec::new(),
             audience: Audience::None,
             channel_count: 0,
-            excuses_all_faults: false,
+            excuses_media_faults: false,
         };
         World::new(schedule, None).run_to_end().message_count
     };
@@ -99,7 +99,7 @@ fn run_faults(faults: Vec<Fault>) -> Outcome {
         faults,
         audience: Audience::None,
         channel_count: 0,
-        excuses_all_faults: false,
+        excuses_media_faults: false,
     };
     let outcome = World::new(schedule, None).run_to_end();
     assert_eq!(outcome.violations, []);

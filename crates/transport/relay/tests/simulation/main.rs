@@ -7,6 +7,7 @@ mod checker;
 mod edge_node;
 mod long_paths;
 mod network;
+mod overlaps;
 mod playback;
 mod relay_node;
 mod schedule;
@@ -22,8 +23,11 @@ use checker::{Outcome, Rule};
 use schedule::Schedule;
 use world::{Defect, World};
 
-/// The share of the schedules with several faults that may be late despite a path: KB74 in docs/known-issues.md.
-const MAX_LATE_PERCENT: usize = 7;
+/// The share of the schedules that may be late because a media fault overlaps another fault: KB74 in
+/// docs/known-issues.md.
+const MAX_LATE_PERCENT: usize = 2;
+/// The delay of a part in such a schedule. An edge refuses reloads beyond it.
+const MAX_LATE_DELAY_MS: u64 = 1200;
 
 #[test]
 fn single_fault_delays_no_part_beyond_the_hold_back() {
@@ -38,7 +42,7 @@ fn overlapping_faults_break_no_invariant() {
 #[test]
 #[ignore = "these seeds are late despite a path: see KB74 in docs/known-issues.md"]
 fn known_failures_with_overlapping_faults_pass() {
-    for seed in [10_058, 10_232, 10_301, 10_372, 10_549] {
+    for seed in [10_058, 10_136, 10_372, 10_420, 10_549] {
         let outcome = World::new(Schedule::draw(seed, 5), None).run_to_end();
         assert_eq!(outcome.violations, [], "seed {seed}");
     }
@@ -106,10 +110,12 @@ fn check_drawn_schedules(default_seeds: Range<u64>, draw_schedule: impl Fn(u64) 
     for seed in seeds.clone() {
         let mut schedule = draw_schedule(seed);
         let mut outcome = World::new(schedule.clone(), None).run_to_end();
-        if let Some(violation) = (outcome.violations.first()).filter(|_| schedule.faults.len() > 1)
+        if let Some(violation) = outcome.violations.first()
+            && schedule.faults.len() > 1
+            && outcome.max_delay_ms <= MAX_LATE_DELAY_MS
         {
             late_seeds.push(format!("{violation:?} in {schedule:?}"));
-            schedule.excuses_all_faults = true;
+            schedule.excuses_media_faults = true;
             outcome = World::new(schedule.clone(), None).run_to_end();
         }
         failures.extend(

@@ -24,8 +24,8 @@ pub struct Schedule {
     pub audience: Audience,
     /// The number of further streams.
     pub channel_count: usize,
-    /// Whether any lateness is excused until the last fault has ended, even with a path.
-    pub excuses_all_faults: bool,
+    /// Whether lateness is excused during slow or corrupt media, which only a fetch detects, even with a path.
+    pub excuses_media_faults: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,7 +84,7 @@ impl Schedule {
             faults: (0..fault_count).map(|_| Fault::draw(&mut random)).collect(),
             audience: Audience::None,
             channel_count: 0,
-            excuses_all_faults: false,
+            excuses_media_faults: false,
         }
     }
 

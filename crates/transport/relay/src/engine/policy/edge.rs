@@ -107,6 +107,9 @@ impl Policy for EdgePolicy {
     /// A record outruns its part by a round trip to the origins if one packet is lost, and the
     /// region's other shields may then lack the part too.
     ///
+    /// All edges of a region leave it together, so they give its shields two round trips to the other
+    /// region to repair a delay with their own hedges.
+    ///
     /// In an overload, a hedge would only move a rewind between queues, and a live part can wait
     /// behind the previous key frames on the link of any overloaded shield.
     fn get_min_hedge_wait(
@@ -124,8 +127,11 @@ impl Policy for EdgePolicy {
         };
         let is_target_no_faster =
             now < target.overloaded_until && now < job.last_progress_at + MAX_CONFIRMATION_AGE;
+        let leaves_region = target.spec.is_remote
+            && (job.iter_attempts(upstreams)).all(|(_, upstream)| !upstream.spec.is_remote);
+        let remote_wait = target.min_round_trip.unwrap_or_default() * 2 * u32::from(leaves_region);
         (!is_target_no_faster && !is_rewind_in_overload(job, upstreams, now))
-            .then_some(origin_round_trip)
+            .then_some(origin_round_trip.max(remote_wait))
     }
 
     /// A hedge resumes from the offset of the fetch that it replaces, so a mistaken one transfers
