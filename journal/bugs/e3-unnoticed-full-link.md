@@ -1,4 +1,4 @@
-# E3: with default settings, an edge does not notice a full link (open)
+# E3: with default settings, an edge does not notice a full link
 
 **Found by:** A model tester of the edge.
 
@@ -18,4 +18,7 @@ cycle. That rate should be constant behind a shared link, and grow behind separa
 
 It still refuses viewers whom the edge could serve, so it was not landed. The run preceded [E4's fix](e4-short-queue.md).
 
-**Test:** `edge_under_pressure.py link-saturation`, an expected failure.
+**Fix:** The [probes of writes](../edge-link.md) replaced that setting in 0.3.0, which still stalled 3 and 5% of the oldest viewers in two runs of the case.
+With the [admission by the slowest recent speed](../admission-margin.md) and the later changes of 0.4.0, it passed four of four runs. We did not isolate the change that did it.
+
+**Test:** `edge_under_pressure.py link-saturation`.

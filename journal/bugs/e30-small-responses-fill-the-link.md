@@ -20,6 +20,6 @@ These are single runs of `tests/cases/edge/small-responses.toml`, with an MTU of
 **Cost.** Such a thread reads a socket's counters at most every 400 µs, which takes about 2 µs.
 
 **What remains.** The short queue is [E4](e4-short-queue.md). In the simulation, 1 of 12 seeds stalls 1% of the established viewers while the audience
-passes the link's rate, which is E3. A write of under two segments is never probed, so this does not help the event's tunnel with its MTU of 60,000.
+passes the link's rate. A write of under two segments is never probed, so this does not help the event's tunnel with its MTU of 60,000.
 
 **Tests.** `link_that_small_responses_fill_refuses_the_excess_and_keeps_its_queue_short`, and `edge_under_pressure.py small-responses`.

@@ -1,6 +1,6 @@
 # J3: the burst after a provider's loss counts as a surge
 
-**Found by** a model auditor, and the runs of `cup-final.md`. It is open.
+**Found by** a model auditor, and the runs of `cup-final.md`.
 
 **Symptom.** A thread with room for all viewers of the failed provider refuses them for a while. In the event's runs,
 viewers resumed after 2.1 s.
@@ -12,4 +12,6 @@ the start of a surge. `cup-final.md` traces the 2.1 s to the machines' bandwidth
 instead of 0.8 s, only once the demand had passed the capacity, and two tests of surges failed. Admitted viewers come
 first, so the change was not kept.
 
-**Test.** `burst_that_fits_is_no_surge_while_it_still_grows`, an expected failure.
+**Fix.** The [scheduler](../seniority.md) that replaced that detector counts only new viewers towards a surge. A crowd of new viewers that fits can still be refused, which is L4.
+
+**Test.** `clients_of_a_failed_server_are_admitted_at_once`.

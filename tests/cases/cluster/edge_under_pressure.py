@@ -9,6 +9,7 @@ Trigger: the argument selects a file of tests/cases/edge/, which is scaled to ru
   link-saturation   the audience grows to 123% of a link with a queue of 100 ms (needs root). In the control it is 47%.
   short-queue       the audience uses 57% of a link with a queue of 12 ms (needs root), or of 400 ms in the control.
   small-responses   parts of 5 kB outgrow a link with an MTU of 1500 (needs root). In the control they use 45% of it.
+                    A second argument replaces its queue of 100 ms.
   failover-silent   one of two lightly loaded edges is paused. In the control it is killed.
   scattered-rewind  rewinders spread over a window that exceeds the caches. In the control the caches hold it.
 Expected: P2a, P3a and P3b hold, and at least 99% of the protected viewers never stall. These are the oldest, the
@@ -54,8 +55,9 @@ def run_mode(directory, mode):
         return run_behind_link(directory, text, 500, 100, 163)
     if mode == "small-responses":
         os.environ["LINK_MTU"] = "1500"
+        queue_ms = next((int(argument) for argument in sys.argv[2:] if argument.isdigit()), 100)
         text, viewer_count = (remove_group(text, "arrivals"), 250) if IS_CONTROL else (text, 650)
-        return run_behind_link(directory, text, 100, 100, viewer_count)
+        return run_behind_link(directory, text, 100, queue_ms, viewer_count)
     if mode == "short-queue":
         return run_behind_link(directory, remove_group(text, "arrivals"), 1000, 400 if IS_CONTROL else 12, 152)
     if mode in ("half-cpu", "whole-segments"):
