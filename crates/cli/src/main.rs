@@ -1,5 +1,8 @@
 //! The `livetier` program.
 
+// These macros panic if the write fails.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod location;
 mod output;
@@ -29,7 +32,7 @@ fn main() -> ExitCode {
         Ok(Outcome::Failure) => ExitCode::from(1),
         Ok(Outcome::Void) => ExitCode::from(3),
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::print_message(format_args!("error: {error:#}"));
             ExitCode::from(2)
         }
     }

@@ -1,4 +1,4 @@
-//! Writes results to standard output.
+//! Writes results to standard output, and messages to standard error.
 
 use std::{
     fmt::Display,
@@ -14,6 +14,11 @@ pub fn print_line(text: impl Display) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => Ok(result?),
     }
+}
+
+/// Prints `text` and a newline to standard error. A closed terminal or a full disk does not end the command.
+pub fn print_message(text: impl Display) {
+    _ = writeln!(std::io::stderr(), "{text}");
 }
 
 /// Prints `value` as indented JSON.

@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 use super::Outcome;
 use crate::{
     location::ClusterLocation,
-    output::{print_json, print_line},
+    output::{print_json, print_line, print_message},
 };
 
 /// Write a stream to a directory or to S3, as static HLS and DASH. Run it again to resume
@@ -40,7 +40,8 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     };
     let (config_path, stop) = (arguments.location.config_path(), CancellationToken::new());
     livetier_node::watch_termination_signals(stop.clone())?;
-    let report_progress = |progress| eprintln!("archived {}", format_progress(progress));
+    let report_progress =
+        |progress| print_message(format_args!("archived {}", format_progress(progress)));
     let progress = archive_stream(&config_path, &options, stop, report_progress).await?;
     let ending = match progress.is_complete {
         true if progress.lost_segment_count > 0 => "It has the rest of the stream",

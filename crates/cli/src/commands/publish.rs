@@ -10,7 +10,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use super::Outcome;
 use crate::{
     location::ClusterLocation,
-    output::{print_json, print_line},
+    output::{print_json, print_line, print_message},
 };
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let _reload_task = AbortOnDropHandle::new(tokio::spawn(reload));
     let stop = CancellationToken::new();
     livetier_node::watch_termination_signals(stop.clone())?;
-    let announce_live = |stream: &str| eprintln!("live: {stream}");
+    let announce_live = |stream: &str| print_message(format_args!("live: {stream}"));
     let report = publish_streams(client, *arguments.options, stop, announce_live).await?;
     if arguments.json {
         print_json(&report)?;

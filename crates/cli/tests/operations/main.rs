@@ -12,7 +12,10 @@ mod rotation;
 mod security;
 mod up;
 
-use std::process::Output;
+use std::{
+    fs::File,
+    process::{Command, Output},
+};
 
 use livetier_cluster::testing::wait_until;
 use reqwest::{Client, RequestBuilder};
@@ -53,6 +56,21 @@ async fn wait_until_playable(client: &Client, edge_url: &str, stream: &str) {
 fn parse_output(output: Output) -> Value {
     assert!(output.status.success(), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn failing_standard_error_does_not_change_the_exit_status() {
+    let mut command = Command::new(PROGRAM);
+    command.args([
+        "archive",
+        "final",
+        "--output",
+        "unused",
+        "--config",
+        "/dev/null/absent",
+    ]);
+    let status = command.stderr(File::create("/dev/full").unwrap()).status();
+    assert_eq!(status.unwrap().code(), Some(2));
 }
 
 fn assert_usage_error(output: Output, expected: &str) {
