@@ -13,6 +13,7 @@ mod files;
 mod log_queue;
 mod metrics;
 mod process;
+mod progress_body;
 mod reload;
 mod server;
 pub mod settings;

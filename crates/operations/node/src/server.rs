@@ -6,6 +6,7 @@ use std::{
 
 use axum::{
     BoxError, Json, Router,
+    body::Body,
     extract::ConnectInfo,
     response::{IntoResponse, Response},
 };
@@ -16,6 +17,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::watch,
     task::JoinSet,
@@ -26,7 +28,7 @@ use tokio_util::{either::Either, sync::CancellationToken};
 use tower::ServiceExt;
 use tower_http::timeout::TimeoutBody;
 
-use crate::{socket::DrainingSocket, tls::HANDSHAKE_TIMEOUT};
+use crate::{progress_body::ProgressBody, socket::DrainingSocket, tls::HANDSHAKE_TIMEOUT};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time that requests in progress have to finish once their connection starts to close.
@@ -53,7 +55,7 @@ pub struct ServerLimits {
     pub max_header_bytes: u32,
     /// How long a connection may stay open without a complete request head.
     pub first_request_timeout: Duration,
-    /// How long it may stay open after its latest response.
+    /// How long it may stay open without a running handler or any progress of a response.
     pub idle_timeout: Duration,
     /// The longest pause within a request body.
     pub body_idle_timeout: Duration,
@@ -104,18 +106,8 @@ impl HttpServer {
             if connections.len() >= self.limits.max_connections {
                 evict_connection(&mut connections);
             }
-            let activity = watch::Sender::new(Activity {
-                has_succeeded: false,
-                idle_timeout: self.limits.first_request_timeout,
-                idle_since: Instant::now(),
-                request_count: 0,
-            });
-            let connection = Connection {
-                peer,
-                router: router.clone(),
-                limits: self.limits,
-                activity: activity.clone(),
-            };
+            let connection = Connection::new(peer, router.clone(), self.limits);
+            let activity = connection.activity.clone();
             let task = tasks.spawn(connection.serve(stream, self.tls.clone(), shutdown.clone()));
             connections.insert(task.id(), (task, activity));
         }
@@ -127,7 +119,7 @@ impl HttpServer {
 #[derive(Clone, Copy)]
 struct Activity {
     has_succeeded: bool,
-    /// The time of the accept or of the latest response.
+    /// The time of the accept, or of the latest progress of a response.
     idle_since: Instant,
     idle_timeout: Duration,
     /// Requests whose handler is running.
@@ -145,6 +137,20 @@ struct Connection {
 struct RequestGuard(watch::Sender<Activity>);
 
 impl Connection {
+    fn new(peer: SocketAddr, router: Router, limits: ServerLimits) -> Self {
+        Self {
+            peer,
+            router,
+            limits,
+            activity: watch::Sender::new(Activity {
+                has_succeeded: false,
+                idle_timeout: limits.first_request_timeout,
+                idle_since: Instant::now(),
+                request_count: 0,
+            }),
+        }
+    }
+
     async fn serve(
         self,
         stream: TcpStream,
@@ -159,6 +165,14 @@ impl Connection {
             ),
             None => Either::Right(stream),
         };
+        self.serve_requests(stream, shutdown).await
+    }
+
+    async fn serve_requests(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        shutdown: CancellationToken,
+    ) -> Result<(), BoxError> {
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder
             .http1()
@@ -205,7 +219,10 @@ impl Connection {
                     .0
                     .send_modify(|activity| activity.has_succeeded = true);
             }
-            Ok(response)
+            let activity = guard.0.clone();
+            let record_progress =
+                move || activity.send_modify(|activity| activity.idle_since = Instant::now());
+            Ok(response.map(|body| Body::new(ProgressBody::new(body, record_progress))))
         }
     }
 
@@ -254,5 +271,31 @@ fn evict_connection(
         .and_then(|id| connections.remove(&id))
     {
         task.abort();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn download_is_closed_only_if_its_client_stops_reading() {
+        const BODY_BYTES: usize = 8 << 20;
+        for (pause_s, is_complete) in [(5, true), (130, false)] {
+            let router = Router::new().fallback(async || vec![0u8; BODY_BYTES]);
+            let connection =
+                Connection::new(([127, 0, 0, 1], 1).into(), router, ServerLimits::default());
+            let (mut client, server) = tokio::io::duplex(64 << 10);
+            tokio::spawn(connection.serve_requests(server, CancellationToken::new()));
+            client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            let (mut buffer, mut total_bytes) = (vec![0; 64 << 10], 0);
+            while let length @ 1.. = client.read(&mut buffer).await.unwrap() {
+                total_bytes += length;
+                sleep(Duration::from_secs(pause_s)).await;
+            }
+            assert_eq!(total_bytes > BODY_BYTES, is_complete, "{total_bytes}");
+        }
     }
 }
