@@ -3,6 +3,7 @@
 //! Media files are written first. A checkpoint then writes the timeline of those files, from which
 //! a later process resumes, and the manifests, which are rendered from it.
 
+mod checkpoint;
 mod manifests;
 mod media;
 mod origins;
@@ -11,22 +12,18 @@ mod output;
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use livetier_encoding::{decode_frame, encode_frame};
 use livetier_timeline::{Epoch, Excerpt, Track, TrackId};
-use object_store::PutMode;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    manifests::{DASH_PATH, MULTIVARIANT_PATH, Manifest},
+    checkpoint::{Checkpoint, CheckpointStore},
     media::{LostSegments, MediaCopier},
     origins::OriginClient,
     output::Output,
 };
 
-/// One checksummed frame with the [`Excerpt`] of the whole archive, and one with its [`LostSegments`] if it has any.
-const TIMELINE_PATH: &str = "timeline.v3";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// The time after which the copying of an excerpt stops, so that a checkpoint can follow.
 const COPY_INTERVAL: Duration = Duration::from_secs(2);
@@ -63,11 +60,10 @@ pub struct Progress {
 struct Archiver<'a> {
     origins: &'a OriginClient,
     output: &'a Output,
+    checkpoints: CheckpointStore<'a>,
     /// The segments whose files are written. `None` before the first.
     archived: Option<Excerpt>,
     lost_segments: &'a LostSegments,
-    /// No checkpoint exists, so the first must replace no file.
-    is_new: bool,
     /// The epoch of the latest excerpt. A recovery can give the same media another one.
     continued_epoch: Option<Epoch>,
     /// The time of the latest checkpoint, and the end of its segments.
@@ -86,15 +82,16 @@ pub async fn archive_stream(
     let origins = OriginClient::load(config_path, &options.stream)?;
     let describe_output = || format!("cannot use --output {}", options.output);
     let output = Output::open(&options.output).with_context(describe_output)?;
-    let lost_segments = LostSegments::default();
-    let archived = read_timeline(&output, &options.stream, &lost_segments)
+    let (checkpoints, stored) = CheckpointStore::open(&output, &options.stream)
         .await
         .with_context(describe_output)?;
+    let lost_segments = stored.as_ref().map(|stored| stored.lost_segments.clone());
+    let lost_segments = LostSegments::new(lost_segments.unwrap_or_default());
     let mut archiver = Archiver {
         origins: &origins,
         output: &output,
-        is_new: archived.is_none(),
-        archived,
+        checkpoints,
+        archived: stored.map(|stored| stored.archived),
         lost_segments: &lost_segments,
         continued_epoch: None,
         checkpoint: None,
@@ -115,34 +112,6 @@ pub async fn archive_stream(
     })
 }
 
-async fn read_timeline(
-    output: &Output,
-    stream_name: &str,
-    lost_segments: &LostSegments,
-) -> Result<Option<Excerpt>> {
-    let Some(encoded) = output.read_file(TIMELINE_PATH).await? else {
-        for path in [MULTIVARIANT_PATH, DASH_PATH] {
-            let existing = output.read_file(path).await?;
-            ensure!(
-                existing.is_none(),
-                "it has a {path} that is not an archive's"
-            );
-        }
-        return Ok(None);
-    };
-    let (mut frames, describe_error) = (&encoded[..], || format!("its {TIMELINE_PATH} is corrupt"));
-    let archived: Excerpt = decode_frame(&mut frames).with_context(describe_error)?;
-    if !frames.is_empty() {
-        *lost_segments.lock() = decode_frame(&mut frames).with_context(describe_error)?;
-    }
-    let name = &archived.stream.name;
-    ensure!(
-        **name == *stream_name,
-        "it is the archive of stream {name:?}"
-    );
-    Ok(Some(archived))
-}
-
 impl Archiver<'_> {
     async fn copy_stream(
         &mut self,
@@ -155,6 +124,9 @@ impl Archiver<'_> {
             self.lost_segments,
             options.max_bytes_per_s,
         );
+        if let Some(archived) = &self.archived {
+            copier.copy_lost_segments(&archived.stream).await?;
+        }
         // A complete archive is compared too, because the name may have a new stream.
         loop {
             let new_count = self.copy_excerpt(&mut copier).await?;
@@ -290,36 +262,20 @@ impl Archiver<'_> {
         let Some(archived) = &self.archived else {
             return Ok(None);
         };
-        let mut encoded = Vec::new();
-        encode_frame(archived, &mut encoded);
-        let mut lost_segments = self.lost_segments.lock().clone();
-        // A later run requests the others again.
-        lost_segments.retain(|&(id, msn)| {
-            (archived.stream.tracks.get(usize::from(id)))
-                .is_some_and(|track| track.get_segment(msn).is_some())
-        });
-        if !lost_segments.is_empty() {
-            encode_frame(&lost_segments, &mut encoded);
-        }
-        let archived = &archived.replace_with_gaps(&lost_segments);
-        let timeline = Manifest {
-            path: TIMELINE_PATH.into(),
-            content_type: "application/octet-stream",
-            bytes: encoded.into(),
+        let mut checkpoint = Checkpoint {
+            archived: archived.clone(),
+            lost_segments: Default::default(),
         };
-        for file in [timeline]
-            .into_iter()
-            .chain(manifests::render_manifests(archived))
-        {
-            let mode = match self.is_new {
-                true => PutMode::Create,
-                false => PutMode::Overwrite,
-            };
-            (self.output)
-                .put_file(&file.path, file.content_type, file.bytes, mode)
-                .await?;
-        }
-        self.is_new = false;
+        // The others follow the checkpoint, and are requested again.
+        let mut lost_segments = self.lost_segments.lock().clone();
+        lost_segments.retain(|key| checkpoint.has_segment(key));
+        checkpoint.lost_segments = lost_segments;
+        let Checkpoint {
+            archived,
+            lost_segments,
+        } = self.checkpoints.write_checkpoint(checkpoint).await?;
+        self.lost_segments.lock().clone_from(&lost_segments);
+        let archived = &(self.archived.insert(archived)).replace_with_gaps(&lost_segments);
         self.checkpoint = Some((Instant::now(), archived.msns.end));
         let stream = &archived.stream;
         let tracks = stream

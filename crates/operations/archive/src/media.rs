@@ -131,6 +131,44 @@ impl<'a> MediaCopier<'a> {
             .await
     }
 
+    /// Asks the origins once more for the lost segments of `archived`, which a restore may have returned.
+    pub async fn copy_lost_segments(&self, archived: &Stream) -> Result<()> {
+        let copy_lost_segment = async |(id, msn): (TrackId, u64)| {
+            let target = TrackOutput {
+                output: self.output,
+                epoch: archived.epoch,
+                definition: &archived.definition.tracks[usize::from(id)],
+                track: &archived.tracks[usize::from(id)],
+            };
+            if let Some(segment) = target.track.get_segment(msn)
+                && let Some(bytes) = (self
+                    .origins
+                    .refetch_segment(&target.definition.name, segment))
+                .await
+            {
+                self.wait_for_rate_limit(segment).await;
+                (target.write_file(MediaFile::Segment(msn), false, bytes)).await?;
+                self.lost_segments.lock().remove(&(id, msn));
+            }
+            Ok(())
+        };
+        let keys = self.lost_segments.lock().clone();
+        stream::iter(keys.into_iter().map(Ok))
+            .try_for_each_concurrent(CONCURRENT_SEGMENT_COUNT, copy_lost_segment)
+            .await
+    }
+
+    async fn wait_for_rate_limit(&self, segment: &Segment) {
+        let start = {
+            let mut next_start = self.next_start.lock().await;
+            let start = Instant::now().max(*next_start);
+            *next_start = start
+                + Duration::from_secs_f64(segment.length() as f64 / self.max_bytes_per_s as f64);
+            start
+        };
+        sleep_until(start).await;
+    }
+
     async fn copy_segment(
         &self,
         id: TrackId,
@@ -140,14 +178,7 @@ impl<'a> MediaCopier<'a> {
         if let Some(format) = target.definition.get_text_format() {
             return target.write_text_segment(format, segment).await;
         }
-        let start = {
-            let mut next_start = self.next_start.lock().await;
-            let start = Instant::now().max(*next_start);
-            *next_start = start
-                + Duration::from_secs_f64(segment.length() as f64 / self.max_bytes_per_s as f64);
-            start
-        };
-        sleep_until(start).await;
+        self.wait_for_rate_limit(segment).await;
         let bytes = self
             .origins
             .fetch_segment(&target.definition.name, segment)
@@ -219,5 +250,39 @@ impl TrackOutput<'_> {
         };
         let path = format!("{}/{}/{name}", self.epoch, self.definition.name);
         self.output.write_file(&path, content_type, bytes).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_relay::testing::{ScriptedUpstream, build_definition};
+
+    use super::*;
+    use crate::origins::tests::{Reply, start_origins};
+
+    #[tokio::test]
+    async fn lost_segment_is_copied_once_an_origin_has_it_again() {
+        let upstream = ScriptedUpstream::new();
+        upstream.create_stream("final", build_definition(1));
+        for _ in 0..7 {
+            upstream.publish_next_part("final", "v0", "p".into());
+        }
+        let state = upstream.copy_state();
+        let stream = state.timeline().find_stream("final").unwrap();
+        let replies = [
+            Reply::Status(410),
+            Reply::Body("other!"),
+            Reply::CutBody,
+            Reply::Body("pppppp"),
+        ];
+        let (origins, output) = (start_origins(replies.into()).await, Output::open_memory());
+        let lost_segments = LostSegments::new([(TrackId(0), 0)].into());
+        let copier = MediaCopier::new(&origins, &output, &lost_segments, u64::MAX);
+        for is_copied in [false, false, true] {
+            copier.copy_lost_segments(stream).await.unwrap();
+            let path = format!("{}/v0/s0.m4s", stream.epoch);
+            assert_eq!(output.read_file(&path).await.unwrap().is_some(), is_copied);
+            assert_eq!(lost_segments.lock().is_empty(), is_copied);
+        }
     }
 }

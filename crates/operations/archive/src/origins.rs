@@ -36,7 +36,7 @@ pub(crate) struct OriginClient {
     accepted_token: Mutex<Option<String>>,
 }
 
-/// Every origin has answered, and none with the right bytes.
+/// An origin has asked the others, and none has the bytes.
 #[derive(Debug)]
 struct LostData;
 
@@ -58,8 +58,10 @@ struct OriginAccess {
 enum Failure {
     /// The origin may supply it later.
     Unavailable(anyhow::Error),
-    /// This origin has answered without it, and another may have it.
+    /// This origin has answered with other bytes, and another may have the right ones.
     Unusable(anyhow::Error),
+    /// This origin has found no copy at any origin.
+    Lost(anyhow::Error),
     /// This origin has refused the token.
     Unauthorized(anyhow::Error),
     /// Every origin would answer the same.
@@ -92,7 +94,7 @@ impl OriginClient {
         track_name: &str,
         segment: &Segment,
     ) -> Result<Option<Bytes>> {
-        let path = format!("tracks/{track_name}/segments/{}", segment.header.msn);
+        let path = format_segment_path(track_name, segment);
         let parse = |body: Bytes| verify_segment(segment, &body).map(|()| body);
         match self.fetch_and_parse(&path, parse).await {
             Err(error) if error.is::<LostData>() => {
@@ -101,6 +103,24 @@ impl OriginClient {
             }
             result => result.map(Some),
         }
+    }
+
+    /// Like [`Self::fetch_segment`], but asks each origin only once.
+    pub async fn refetch_segment(&self, track_name: &str, segment: &Segment) -> Option<Bytes> {
+        let access = self.access.lock().clone();
+        let first_index = self.origin_index.load(Ordering::Relaxed);
+        let path = format_segment_path(track_name, segment);
+        for index in first_index..first_index + access.urls.len() {
+            let url = format!("{}/{path}", access.urls[index % access.urls.len()]);
+            let body = match self.fetch_body(&access, &url).await {
+                Ok(body) => Some(body).filter(|body| verify_segment(segment, body).is_ok()),
+                Err(Failure::Lost(_) | Failure::Refused(_)) => None,
+                Err(_) => continue,
+            };
+            self.origin_index.store(index, Ordering::Relaxed);
+            return body;
+        }
+        None
     }
 
     /// Tries the latest token, and then the one that has worked.
@@ -116,7 +136,8 @@ impl OriginClient {
         }
     }
 
-    /// Tries the origins in turn. Fails when all have given an unusable answer, twice in a row.
+    /// Tries the origins in turn. Fails at the second report of a loss, or when all have given an
+    /// unusable answer, twice in a row.
     async fn fetch_and_parse<T>(
         &self,
         path: &str,
@@ -129,10 +150,6 @@ impl OriginClient {
             let url = format!("{}/{path}", access.urls[index % access.urls.len()]);
             let body = self.fetch_body(&access, &url).await;
             let result = body.and_then(|body| parse(body).map_err(Failure::Unusable));
-            lost_count = match result {
-                Err(Failure::Unusable(_)) => lost_count + 1,
-                _ => 0,
-            };
             let error = match result {
                 Ok(value) => {
                     self.origin_index.store(index, Ordering::Relaxed);
@@ -140,14 +157,18 @@ impl OriginClient {
                     return Ok(value);
                 }
                 Err(Failure::Refused(error)) => bail!("{url} answered {error}"),
+                // The first report may be of a segment that has just expired, which then gets 404.
+                Err(Failure::Lost(error)) => {
+                    lost_count += 1;
+                    if lost_count >= 2 {
+                        return Err(anyhow!("{url} answered {error}").context(LostData));
+                    }
+                    error
+                }
                 Err(Failure::Unusable(error) | Failure::Unauthorized(error)) => {
                     unusable_count += 1;
                     if unusable_count >= 2 * access.urls.len() {
-                        let error = anyhow!("no origin supplies {path}: {url}: {error:#}");
-                        return Err(match lost_count == unusable_count {
-                            true => error.context(LostData),
-                            false => error,
-                        });
+                        bail!("no origin supplies {path}: {url}: {error:#}");
                     }
                     error
                 }
@@ -198,11 +219,7 @@ impl OriginAccess {
         let response = response.map_err(|error| Failure::Unavailable(error.into()))?;
         let (status, body) = (response.status(), response.bytes().await);
         if status == StatusCode::OK {
-            // An origin cuts the body at a part of which no origin has the bytes.
-            return body.map_err(|error| match error.is_timeout() {
-                true => Failure::Unavailable(error.into()),
-                false => Failure::Unusable(anyhow!(error).context("a part may be lost")),
-            });
+            return body.map_err(|error| Failure::Unavailable(error.into()));
         }
         let reply: serde_json::Value =
             serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
@@ -210,10 +227,15 @@ impl OriginAccess {
         let error = anyhow!("{status}: {cause}");
         Err(match status {
             StatusCode::UNAUTHORIZED => Failure::Unauthorized(error),
+            StatusCode::GONE => Failure::Lost(error),
             _ if status.is_client_error() => Failure::Refused(error),
             _ => Failure::Unavailable(error),
         })
     }
+}
+
+fn format_segment_path(track_name: &str, segment: &Segment) -> String {
+    format!("tracks/{track_name}/segments/{}", segment.header.msn)
 }
 
 fn verify_segment(segment: &Segment, mut body: &[u8]) -> Result<()> {
@@ -231,51 +253,84 @@ fn verify_segment(segment: &Segment, mut body: &[u8]) -> Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
-    use axum::{Router, http::HeaderMap, routing::get};
+pub(crate) mod tests {
+    use axum::{Router, body::Body, http::HeaderMap, response::IntoResponse};
+    use futures::{StreamExt, stream};
 
     use super::*;
 
-    /// Fetches from three origins, of which each replies with the body of the same index, or with 401.
-    /// None has the newest token.
-    async fn fetch_from_origins(bodies: [Option<&'static str>; 3]) -> Result<Bytes> {
+    #[derive(Clone, Copy)]
+    pub enum Reply {
+        Body(&'static str),
+        CutBody,
+        Status(u16),
+    }
+
+    /// Returns a client of three origins that send `replies` in turn. None has the newest token.
+    pub async fn start_origins(replies: Vec<Reply>) -> OriginClient {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let mut router = Router::new();
-        for (index, body) in bodies.into_iter().enumerate() {
-            let send_reply = async move |headers: HeaderMap| {
-                (body.filter(|_| headers["authorization"] == "Bearer old"))
-                    .ok_or(StatusCode::UNAUTHORIZED)
-            };
-            router = router.route(&format!("/{index}/segment"), get(send_reply));
-        }
-        tokio::spawn(axum::serve(listener, router).into_future());
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let send_reply = async move |headers: HeaderMap| {
+            if headers["authorization"] != "Bearer old" {
+                return StatusCode::UNAUTHORIZED.into_response();
+            }
+            match replies[request_count.fetch_add(1, Ordering::Relaxed) % replies.len()] {
+                Reply::Body(body) => body.into_response(),
+                Reply::Status(status) => StatusCode::from_u16(status).unwrap().into_response(),
+                Reply::CutBody => {
+                    // The server sends the head while the body is pending.
+                    let chunks = stream::iter([Ok("who"), Err("reset")]).then(async |chunk| {
+                        tokio::task::yield_now().await;
+                        chunk
+                    });
+                    Body::from_stream(chunks).into_response()
+                }
+            }
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(send_reply)).into_future());
         let access = OriginAccess {
             client: Client::builder().no_proxy().build().unwrap(),
             token: "new".into(),
             urls: Vec::from_iter((0..3).map(|index| format!("http://{address}/{index}"))),
         };
-        let origins = OriginClient {
+        OriginClient {
             config_path: PathBuf::new(),
             stream: String::new(),
             access: Mutex::new(access.into()),
             origin_index: AtomicUsize::new(0),
             has_succeeded: AtomicBool::new(true),
             accepted_token: Mutex::new(Some("old".into())),
-        };
+        }
+    }
+
+    async fn fetch_from_origins(replies: &[Reply]) -> Result<Bytes> {
         let parse = |body: Bytes| (body == "whole").then_some(body).context("it is too short");
+        let origins = start_origins(replies.into()).await;
         origins.fetch_and_parse("segment", parse).await
     }
 
     #[tokio::test]
     async fn request_fails_only_if_no_origin_has_a_usable_answer() {
-        let result = fetch_from_origins([None, Some("who"), Some("whole")]).await;
-        assert_eq!(result.unwrap(), "whole");
-        for (last_body, is_lost) in [(None, false), (Some(""), true)] {
-            let result = fetch_from_origins([Some("w"), Some("who"), last_body]).await;
-            let error = result.unwrap_err();
+        let replies = [Reply::Status(401), Reply::Body("who"), Reply::Body("whole")];
+        assert_eq!(fetch_from_origins(&replies).await.unwrap(), "whole");
+        for replies in [&replies[..2], &replies[1..2]] {
+            let error = fetch_from_origins(replies).await.unwrap_err();
             assert!(format!("{error:#}").contains("no origin supplies"));
-            assert_eq!(error.is::<LostData>(), is_lost);
+            assert!(!error.is::<LostData>());
         }
+    }
+
+    #[tokio::test]
+    async fn cut_bodies_are_no_loss() {
+        let replies = [&[Reply::CutBody; 7][..], &[Reply::Body("whole")]].concat();
+        assert_eq!(fetch_from_origins(&replies).await.unwrap(), "whole");
+    }
+
+    #[tokio::test]
+    async fn reported_loss_needs_no_answer_from_the_other_origins() {
+        let replies = [410, 503, 503].map(Reply::Status);
+        let error = fetch_from_origins(&replies).await.unwrap_err();
+        assert!(error.is::<LostData>());
     }
 }

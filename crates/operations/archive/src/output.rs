@@ -1,6 +1,7 @@
 //! The directory or the S3 prefix of an archive.
 
 use std::{
+    fs::{File, TryLockError},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -9,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use object_store::{
-    Attribute, Attributes, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    Attribute, Attributes, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
     aws::{AmazonS3Builder, Checksum},
     local::LocalFileSystem,
     prefix::PrefixStore,
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::origins::RETRY_TIMEOUT;
 
+const LOCK_PATH: &str = "timeline.lock";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Each write is atomic, and durable when it returns. The text of the store's errors includes their causes.
@@ -28,6 +30,22 @@ pub(crate) struct Output {
     is_remote: bool,
     /// Set by the first write, so that a wrong endpoint gets a quick error.
     retries_writes: AtomicBool,
+    /// Excludes other commands from a directory, which has no conditional writes.
+    _lock: Option<File>,
+}
+
+#[derive(Debug)]
+pub(crate) struct StoredFile {
+    pub bytes: Bytes,
+    /// A write with this mode fails if another command has replaced the file meanwhile.
+    pub update_mode: PutMode,
+}
+
+pub(crate) enum WriteResult {
+    /// Has the file's [`StoredFile::update_mode`].
+    Written(PutMode),
+    /// The precondition has failed, because this file is stored.
+    Conflict(StoredFile),
 }
 
 impl Output {
@@ -53,6 +71,7 @@ impl Output {
                     )),
                     is_remote: true,
                     retries_writes: false.into(),
+                    _lock: None,
                 })
             }
             _ => bail!("it must be a directory, or begin with s3://"),
@@ -61,8 +80,8 @@ impl Output {
 
     /// Returns `None` if the file does not exist. S3 then denies the request of a role that may not
     /// list the bucket, so only [`PutMode::Create`] proves that there was none.
-    pub async fn read_file(&self, path: &str) -> Result<Option<Bytes>> {
-        match async { self.store.get(&path.into()).await?.bytes().await }.await {
+    pub async fn read_file(&self, path: &str) -> Result<Option<StoredFile>> {
+        match self.get_file(path).await {
             Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => Ok(None),
             result => Ok(Some(
                 result.map_err(|error| anyhow!("cannot read {path}: {error}"))?,
@@ -76,7 +95,10 @@ impl Output {
         content_type: &'static str,
         bytes: Bytes,
     ) -> Result<()> {
-        (self.put_file(path, content_type, bytes, PutMode::Overwrite)).await
+        (self
+            .put_file(path, content_type, bytes, PutMode::Overwrite)
+            .await)
+            .map(drop)
     }
 
     /// Waits for up to [`RETRY_TIMEOUT`] during an outage of a store that has accepted a file.
@@ -86,30 +108,29 @@ impl Output {
         content_type: &'static str,
         bytes: Bytes,
         mode: PutMode,
-    ) -> Result<()> {
+    ) -> Result<WriteResult> {
         let attribute = (self.is_remote).then_some((Attribute::ContentType, content_type));
-        let options = PutOptions {
+        let mut options = PutOptions {
             mode,
             ..Attributes::from_iter(attribute).into()
         };
         let (location, deadline) = (path.into(), Instant::now() + RETRY_TIMEOUT);
-        loop {
+        let update_mode = loop {
             let payload = bytes.clone().into();
-            match self
-                .store
-                .put_opts(&location, payload, options.clone())
-                .await
-            {
-                Ok(_) => break,
+            let result = (self.store.put_opts(&location, payload, options.clone())).await;
+            let result = match result {
+                Ok(result) => break self.get_update_mode(result.e_tag),
+                Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
+                    self.get_file(path).await
+                }
+                Err(error) => Err(error),
+            };
+            match result {
                 // An earlier attempt has succeeded without a reply.
-                Err(Error::AlreadyExists { .. })
-                    if self.read_file(path).await?.as_ref() == Some(&bytes) =>
-                {
-                    break;
-                }
-                Err(Error::AlreadyExists { .. }) => {
-                    bail!("{path} exists already; another command may use this --output")
-                }
+                Ok(file) if file.bytes == bytes => break file.update_mode,
+                // The server has refused a precondition that holds, and would do so at every attempt.
+                Ok(file) if file.update_mode == options.mode => options.mode = PutMode::Overwrite,
+                Ok(file) => return Ok(WriteResult::Conflict(file)),
                 Err(error @ Error::Generic { .. })
                     if self.retries_writes.load(Ordering::Relaxed) && Instant::now() < deadline =>
                 {
@@ -118,9 +139,9 @@ impl Output {
                 }
                 Err(error) => bail!("cannot write {path}: {error}"),
             }
-        }
+        };
         self.retries_writes.store(self.is_remote, Ordering::Relaxed);
-        Ok(())
+        Ok(WriteResult::Written(update_mode))
     }
 
     /// Makes the next write fail during an outage, as the first one does.
@@ -128,12 +149,49 @@ impl Output {
         self.retries_writes.store(false, Ordering::Relaxed);
     }
 
+    #[cfg(test)]
+    pub fn open_memory() -> Self {
+        Self {
+            store: Box::new(object_store::memory::InMemory::new()),
+            is_remote: true,
+            retries_writes: false.into(),
+            _lock: None,
+        }
+    }
+
+    async fn get_file(&self, path: &str) -> Result<StoredFile, Error> {
+        let object = self.store.get(&path.into()).await?;
+        Ok(StoredFile {
+            update_mode: self.get_update_mode(object.meta.e_tag.clone()),
+            bytes: object.bytes().await?,
+        })
+    }
+
+    fn get_update_mode(&self, e_tag: Option<String>) -> PutMode {
+        match self.is_remote && e_tag.is_some() {
+            true => PutMode::Update(UpdateVersion {
+                e_tag,
+                version: None,
+            }),
+            false => PutMode::Overwrite,
+        }
+    }
+
     fn open_directory(path: &Path) -> Result<Self> {
         std::fs::create_dir_all(path)?;
+        // NFS shares the lock of a file between machines, but not that of a directory.
+        let lock = File::create(path.join(LOCK_PATH))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another command is writing it; stop that one first")
+            }
+            result => result.with_context(|| format!("cannot lock {LOCK_PATH}"))?,
+        }
         Ok(Self {
             store: Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)),
             is_remote: false,
             retries_writes: false.into(),
+            _lock: Some(lock),
         })
     }
 }
@@ -188,6 +246,7 @@ mod tests {
             store: Box::new(store.build().unwrap()),
             is_remote: true,
             retries_writes: false.into(),
+            _lock: None,
         }
     }
 
@@ -203,7 +262,16 @@ mod tests {
     #[tokio::test]
     async fn denied_read_counts_as_an_absent_file() {
         let output = start_bucket(&[403]).await;
-        assert_eq!(output.read_file("file").await.unwrap(), None);
+        assert!(output.read_file("file").await.unwrap().is_none());
+    }
+
+    #[test]
+    fn directory_has_one_writer_at_a_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = Output::open_directory(directory.path()).unwrap();
+        assert!(Output::open_directory(directory.path()).is_err());
+        drop(first);
+        assert!(Output::open_directory(directory.path()).is_ok());
     }
 
     #[tokio::test]
@@ -212,7 +280,8 @@ mod tests {
         let output = Output::open_directory(directory.path()).unwrap();
         for (content, is_written) in [("a", true), ("a", true), ("b", false)] {
             let result = output.put_file("file", "video/mp4", content.into(), PutMode::Create);
-            assert_eq!(result.await.is_ok(), is_written);
+            let result = result.await.unwrap();
+            assert_eq!(matches!(result, WriteResult::Written(_)), is_written);
         }
     }
 }

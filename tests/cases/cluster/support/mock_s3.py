@@ -1,5 +1,6 @@
 """A mock of S3 for `livetier archive`."""
 
+import hashlib
 import http.server
 import threading
 from pathlib import Path
@@ -13,7 +14,7 @@ class MockS3:
     def __init__(self, missing_status=404) -> None:
         self.objects: dict[str, bytes] = {}
         self.error_status: int | None = None
-        mock = self
+        mock, lock = self, threading.Lock()
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -21,7 +22,7 @@ class MockS3:
             def send_reply(self, status: int, body=b"") -> None:
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(body)))
-                self.send_header("ETag", '"0"')
+                self.send_header("ETag", mock.get_etag(self.path))
                 self.send_header("Last-Modified", self.date_time_string())
                 self.end_headers()
                 self.wfile.write(body)
@@ -32,9 +33,14 @@ class MockS3:
 
             def do_PUT(self) -> None:
                 body = self.rfile.read(int(self.headers["Content-Length"]))
-                if not (status := mock.error_status):
-                    mock.objects[self.path] = body
-                self.send_reply(status or 200)
+                with lock:
+                    etag = mock.get_etag(self.path)
+                    is_existing = self.headers["If-None-Match"] and self.path in mock.objects
+                    is_refused = is_existing or self.headers.get("If-Match", etag) != etag
+                    status = mock.error_status or (412 if is_refused else 200)
+                    if status == 200:
+                        mock.objects[self.path] = body
+                    self.send_reply(status)
 
             def log_message(self, *arguments) -> None:
                 pass
@@ -50,6 +56,9 @@ class MockS3:
             # Nothing listens on this port.
             "AWS_METADATA_ENDPOINT": f"http://{HOST}:{BASE_PORT + 96}",
         }
+
+    def get_etag(self, key: str) -> str:
+        return f'"{hashlib.sha256(self.objects.get(key, b"")).hexdigest()}"'
 
     def copy_objects(self, prefix: str, root: Path) -> None:
         for key, body in self.objects.items():

@@ -9,6 +9,7 @@ use axum::{
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use livetier_node::InvalidToken;
 use livetier_sequencer::Rejection;
+use livetier_timeline::Checksum;
 use serde_json::json;
 
 use super::admission::CapacityError;
@@ -43,6 +44,10 @@ pub(super) enum IngestError {
          what `livetier status` reports, or stop {0}"
     )]
     UnreachablePeer(String),
+    #[error("no origin has part {0}")]
+    LostPart(Checksum),
+    #[error("only an origin that has not returned part {0} may have it: {1}")]
+    UnreadablePart(Checksum, io::Error),
     #[error("{0}")]
     NotFound(String),
 }
@@ -73,6 +78,7 @@ impl IngestError {
             )
             | Self::UnreachablePeer(_) => StatusCode::CONFLICT,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::LostPart(_) => StatusCode::GONE,
             Self::Rejected(Rejection::PreconditionRequired(..)) => {
                 StatusCode::PRECONDITION_REQUIRED
             }
@@ -81,6 +87,7 @@ impl IngestError {
             Self::BodyTimeout { .. } | Self::BodyIdleTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
             Self::NotStored(_)
+            | Self::UnreadablePart(..)
             | Self::Overloaded
             | Self::Shed
             | Self::NoQuorum

@@ -1,9 +1,12 @@
 //! The published timeline and media of a stream, for `livetier archive`.
 
+use std::{io::ErrorKind, sync::Arc};
+
 use axum::response::IntoResponse;
 use http::header::CONTENT_TYPE;
 use livetier_node::Permission;
 use livetier_sequencer::Rejection;
+use livetier_timeline::Checksum;
 use serde::Deserialize;
 
 use super::{
@@ -11,6 +14,7 @@ use super::{
     recordings::{Chunk, stream_chunks},
     request::{IngestRequest, IngestResult},
 };
+use crate::{Origin, peers::Urgency};
 
 /// The number of segments of each track in one reply.
 const MAX_SEGMENT_COUNT: u64 = 64;
@@ -54,6 +58,9 @@ pub(super) async fn get_segment(mut request: IngestRequest) -> IngestResult {
     let segment = segment.ok_or_else(|| {
         IngestError::NotFound(format!("track {track:?} stores no complete segment {msn}"))
     })?;
+    for part in &segment.parts {
+        require_copy(&request.origin, part.checksum).await?;
+    }
     let chunks = segment.parts.iter().map(|part| Chunk::Part(part.checksum));
     let subject = format!("segment {msn} of track {track:?} of stream {name:?}");
     let body = stream_chunks(
@@ -63,4 +70,21 @@ pub(super) async fn get_segment(mut request: IngestRequest) -> IngestResult {
         subject,
     );
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+/// Finds a lost part before the head is sent, because a cut body looks like a failed connection.
+/// The store forgets a corrupt copy when it is read, so that one cuts only the first response.
+async fn require_copy(origin: &Arc<Origin>, checksum: Checksum) -> IngestResult<()> {
+    if origin.parts.store.contains(checksum) {
+        return Ok(());
+    }
+    match origin.fetch_from_peers(checksum, Urgency::Bulk).await {
+        Ok(_) => Ok(()),
+        Err(error)
+            if error.kind() == ErrorKind::NotFound && !origin.parts.store.may_contain(checksum) =>
+        {
+            Err(IngestError::LostPart(checksum))
+        }
+        Err(error) => Err(IngestError::UnreadablePart(checksum, error)),
+    }
 }

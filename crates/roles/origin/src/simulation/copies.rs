@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use anyhow::{Result, ensure};
 use axum::body::Body;
 use futures::{FutureExt, future::try_join_all};
-use http::{Method, Request};
+use http::{Method, Request, StatusCode};
 use livetier_timeline::Checksum;
 use tokio::{
     task::JoinHandle,
@@ -13,7 +13,12 @@ use tokio::{
 };
 use tower::ServiceExt;
 
-use super::{cluster::Cluster, disk::Image, network::Route, schedule::run_in_virtual_time};
+use super::{
+    cluster::Cluster,
+    disk::{Image, is_part_file},
+    network::Route,
+    schedule::run_in_virtual_time,
+};
 use crate::{parts::StagedParts, peers::Urgency};
 
 const BODY: &[u8] = b"<the part under test>";
@@ -164,6 +169,48 @@ fn hedged_upload_that_overtakes_the_first_copies_is_not_sent_again() {
         ensure!(*cluster.network.request_bytes.lock() < PART_BYTES);
         Ok(())
     });
+}
+
+#[test]
+fn segment_is_reported_as_lost_only_if_every_origin_lacks_it() {
+    run_in_virtual_time(0, async |schedule| {
+        let mut cluster = schedule.cluster;
+        cluster.run_until(Duration::from_secs(3), |_| false).await?;
+        cluster.publishers.killed.cancel();
+        let part = cluster.acknowledged.iter().find(|it| it.stream == "first");
+        let (msn, bytes) = part.map(|part| (part.msn, part.bytes.clone())).unwrap();
+        for index in 0..3 {
+            cluster.kill_origin(index).await;
+            let machine = &cluster.machines[index];
+            for entry in std::fs::read_dir(machine.get_data_directory().join("parts"))? {
+                let path = entry?.path();
+                let mut content = std::fs::read(&path)?;
+                if is_part_file(&path)
+                    && let Some(offset) = memchr::memmem::find(&content, &bytes)
+                {
+                    content[offset] ^= 1;
+                    machine.disk.lock().overwrite_file(&path, content);
+                }
+            }
+        }
+        for index in 0..3 {
+            cluster.start_origin(index).await?;
+        }
+        let fetch_status = async |cluster: &Cluster| {
+            sleep(Duration::from_secs(10)).await;
+            let request = Request::get(format!("/v1/streams/first/tracks/v0/segments/{msn}"));
+            let response = cluster.send_request(0, &cluster.admin_token, request, String::new());
+            response.await.ok().map(|(status, _)| status)
+        };
+        // The first read makes the stores forget their corrupt copies.
+        fetch_status(&cluster).await;
+        assert_eq!(fetch_status(&cluster).await, Some(StatusCode::GONE));
+        cluster.kill_origin(2).await;
+        let status = fetch_status(&cluster).await;
+        assert_eq!(status, Some(StatusCode::SERVICE_UNAVAILABLE));
+        Ok(())
+    })
+    .unwrap();
 }
 
 #[test]
