@@ -17,6 +17,7 @@ dash.js 5.3.0, and the entries with the same identifiers in [bugs/](bugs/) have 
 | TR1 | Shaka | With steering on HLS, it can freeze at a restart that follows a change of provider. | `getInitSegmentReference_` creates a reference without a timescale, which `initSourceBuffer_` takes for the loaded one. | `shaka-recovery.js` |
 | PL12 | Shaka | It shows no subtitles at the live edge after an encoder's restart. | `createSegments_` gives parts no `discontinuitySequence`, and `TextEngine.setTimestampOffset` keeps the first offset of each number. Text without parts would wait for a whole video segment. | `shaka-recovery.js` |
 | KB36 | Shaka, dash.js | They report an event twice across a restart. | Shaka's `generateKey_` includes the times, which `parseEventStream_` cuts at the period's end. dash.js's `addInlineEvents` keeps the events by period. An announced event cannot know its period. | The recovery modules |
+| X2 | hls.js | With steering, subtitles and one video rendition, it gives up in a pause of over 7 s. | `ErrorController.onError` changes the pathway at the audio's first timeout. There `playlistError` counts the timeouts of audio and text, and then the video's 503. The third error is fatal unless `getLevelSwitchAction` finds another rendition. | The loader |
 | UC5 | hls.js, Shaka | They freeze if no rendition that they know remains. | Both read the multivariant playlist once. | The player page loads it again. |
 | UC6 | All three | They cannot join H.264 with open GOPs in Chromium. | Inferred: its software decoder fails at frames whose references precede the first key frame. | Closed GOPs |
 | T22, T24 | Shaka | At a switch between locked encoders it can raise error 1011, or repeat a part. | `handleStreamingError_` stops at a gap that nothing follows yet. The repetition is that of V22. | `shaka-recovery.js` |

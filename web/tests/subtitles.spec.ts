@@ -2,7 +2,7 @@
 
 import { expect } from "@playwright/test";
 import type { Cluster } from "./support/cluster";
-import { startEncoder } from "./support/encoder";
+import { prepareEncoder, startEncoder } from "./support/encoder";
 import { test } from "./support/fixtures";
 import { stopProcess } from "./support/processes";
 
@@ -12,8 +12,8 @@ const PLAYERS = [
   ["Shaka with recovery", "master.m3u8"],
   ["Shaka", "manifest.mpd"],
   ["dash.js", "manifest.mpd"],
-  ["Shaka", "master.m3u8"],
   ["hls.js", "master.m3u8"],
+  ["Shaka", "master.m3u8"],
 ] as const;
 const TEXT_TRACK = {
   name: "english",
@@ -45,6 +45,7 @@ test("all players display subtitles across a move between providers and an encod
   const sendRequest = (method: string, path: string, body: string) =>
     sendTrackRequest(cluster, STREAM, method, path, body);
   const encoder = startEncoder(processes, cluster, STREAM, "160x90:80");
+  const startSecondEncoder = prepareEncoder(processes, cluster, STREAM, "192x108:80");
   await cluster.waitForSegment(STREAM, 2);
   expect((await sendRequest("PUT", "english", JSON.stringify(TEXT_TRACK))).status).toBe(201);
   await cluster.steerTo("a", STREAM);
@@ -69,11 +70,10 @@ test("all players display subtitles across a move between providers and an encod
   await displayCue("Corner");
 
   // Stock Shaka with HLS freezes at this restart, also in a stream without subtitles (V22).
-  // Steered stock hls.js fails if ffmpeg takes over 1.2 s to start (X2).
-  await Promise.all(players.splice(-2).map((player) => player.page.close()));
+  await players.pop()?.page.close();
   await stopProcess(encoder, "SIGKILL");
   await new Promise((resolve) => setTimeout(resolve, 2000));
-  startEncoder(processes, cluster, STREAM, "192x108:80");
+  startSecondEncoder();
   await Promise.all(
     players.map((player) => player.waitUntil((state) => state.videoHeight === 108)),
   );
@@ -100,21 +100,3 @@ test("hls.js with subtitles plays through pauses that outlast its blocking reloa
     await player.playFor(4);
   }
 });
-
-test.fail(
-  "X2: steered hls.js with subtitles plays through a pause of 8 s",
-  async ({ cluster, processes, openPlayer }) => {
-    const stream = "steered-paused";
-    const encoder = startEncoder(processes, cluster, stream, "160x90:80");
-    await cluster.waitForSegment(stream, 2);
-    await sendTrackRequest(cluster, stream, "PUT", "english", JSON.stringify(TEXT_TRACK));
-    const url = cluster.buildPlaybackUrl(stream, "master.m3u8?steering=true");
-    const player = await openPlayer("hls.js", url);
-    await player.selectSubtitles();
-    await player.waitUntil(({ urls }) => urls.some((url) => /english.*_HLS_part/.test(url)));
-    encoder.kill("SIGSTOP");
-    await new Promise((resolve) => setTimeout(resolve, 8000));
-    encoder.kill("SIGCONT");
-    await player.playFor(4);
-  },
-);

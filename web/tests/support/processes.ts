@@ -20,8 +20,13 @@ export function runProgram(program: string, args: string[]) {
 export class ProcessSet {
   #children: ChildProcess[] = [];
 
-  start(program: string, args: string[], stderr: "inherit" | "ignore" = "inherit") {
-    const child = spawn(program, args, { env: environment, stdio: ["ignore", "ignore", stderr] });
+  start(
+    program: string,
+    args: string[],
+    stderr: "inherit" | "ignore" = "inherit",
+    stdin: "pipe" | "ignore" = "ignore",
+  ) {
+    const child = spawn(program, args, { env: environment, stdio: [stdin, "ignore", stderr] });
     this.#children.push(child);
     return child;
   }
@@ -32,6 +37,7 @@ export class ProcessSet {
 }
 
 export async function stopProcess(child: ChildProcess, signal: NodeJS.Signals = "SIGTERM") {
+  child.stdin?.destroy();
   if (child.kill(signal)) await once(child, "exit");
 }
 
