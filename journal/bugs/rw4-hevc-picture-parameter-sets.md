@@ -15,6 +15,13 @@ wrongly. ffmpeg uses them, and Safari was not tested.
 
 **Not fixed.** Audio that begins late or changes its format is still dropped up to the video's next key frame. A segment has one
 initialization section, and audio segments begin with the video's, so that audio would need a second converter to the earlier format.
+A late track has no earlier format, and can begin only with a segment. The log now has a warning.
+
+One attempt gave the new run all the audio since the change, instead of the last 0.5 s. With audio that began 1.7 s before a key frame, all of it was
+published, but beside a gap of 2 s in the video, which had lost no frame. That adds 2 s of delay and a frozen picture, so it was undone.
+
+The known issues also said that ffmpeg 9 misses a picture parameter set between key frames. That had been true for `hvc1` only. With the bridge's tags,
+ffmpeg 5.1 and 9.0.2 both keep such a set in the samples of H.264 and of HEVC.
 
 **Tests.** `ts::tests::size_and_aspect_ratio_are_part_of_the_track`, `run::tests::hevc_keeps_its_run_and_its_changing_picture_parameter_sets`
-(also run with ffmpeg 9.0.2), and the case RW4.
+(also run with ffmpeg 9.0.2), and the cases RW4, of which `bridge_drops_start_of_late_audio.py` is open.

@@ -21,3 +21,19 @@ Only encoding it again helps, which `--ladder` does. Refusing the feed would sto
 **Cost.** The first frame after a real step of the clock is one frame later.
 
 **Test.** `single_wrong_timestamp_is_replaced` now has small errors, both directions and audio, and failed before.
+
+## UC9 again: smaller errors, which ffmpeg does not even out
+
+A model reviewer saw that one timestamp that is 0.4 s late inserts 0.4 s into both tracks, and that a step of -0.7 s costs lip sync for 2 s and a new run.
+
+**Causes.** At a step back of over 0.1 s in MPEG-TS, ffmpeg delays all tracks for good, so errors of 0.15 s and of -0.4 s did the same. And audio packets of 0.36 s
+turn a step of -0.7 s into one of -0.34 s, which the clock took for jitter while it shifted the video.
+
+**Fix.** After eight steps forward, a frame also waits if its step differs by 0.1 s from all of those and from its arrival. While the tracks have different offsets,
+any step back is a jump. Both leads now give every frame, the feed's duration and one period, as do steps of -0.2 to -0.6 s.
+
+**Wrong guess.** The first version also replaced the first audio packet after a real step of -0.4 s, and inserted 0.2 s. A frame is now kept if the next one follows it at a regular distance.
+
+**Remaining.** An error of less than one audio packet keeps the order, so it is not replaced. It inserts its length into both tracks, which stay in sync.
+
+**Tests.** `single_wrong_timestamp_is_replaced` and `step_back_that_long_audio_packets_hide_keeps_the_synchronization` failed before. Two more guard valid timestamps.

@@ -1,6 +1,7 @@
 """One wrong timestamp shifts the bridge's video against its audio for seconds, and then starts a new run.
 
-Trigger: one video frame of an SRT feed is `error_s` (1.2) off. `--control` changes none.
+Trigger: one video frame of an SRT feed is `error_s` (1.2) off. With `step_s`, all timestamps from that frame on are off.
+`--control` changes none.
 Expected: the video has every frame, the feed's duration and no discontinuity.
 """
 
@@ -17,7 +18,11 @@ DURATION_S, FRAME_RATE, VIDEO_PID, WRONG_FRAME_INDEX = 14, 25, 0x100, 130
 def run_scenario(cluster: GatewayCluster) -> None:
     packets = parse_transport_stream(encode_feed("mpegts", DURATION_S))
     frames = [packet for packet in packets if packet.pid == VIDEO_PID and packet.list_timestamp_offsets()]
-    frames[WRONG_FRAME_INDEX].shift_timestamps(0 if IS_CONTROL else get_option("error_s", 1.2))
+    if step_s := get_option("step_s", 0.0):
+        for packet in packets:
+            packet.shift_timestamps(step_s * (packet.send_time_s >= frames[WRONG_FRAME_INDEX].send_time_s))
+    elif not IS_CONTROL:
+        frames[WRONG_FRAME_INDEX].shift_timestamps(get_option("error_s", 1.2))
     bridge = start_bridge(cluster, "srt")
     send_srt(BRIDGE_PORT, packets)
     video = read_bridged_tracks(bridge)["video"]

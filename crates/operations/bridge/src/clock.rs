@@ -43,7 +43,9 @@ impl Clock {
         };
         let max_time = clock.latest_time.max(live_time) + MAX_STEP_FORWARD;
         let step = sender_time + clock.offset - clock.latest_time;
-        let has_jumped = step < -MAX_STEP_BACK || clock.latest_time + step > max_time;
+        // A long packet of audio hides a part of the step that another track has taken.
+        let max_step_back = self.diverged_at.map_or(MAX_STEP_BACK, |_| 0);
+        let has_jumped = step < -max_step_back || clock.latest_time + step > max_time;
         if has_jumped {
             tracing::warn!(
                 "the timestamps of {} jump by {} ms, so they are shifted",

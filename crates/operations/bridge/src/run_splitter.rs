@@ -188,6 +188,13 @@ impl RunSplitter {
         if is_accepted || !awaits_key_frame {
             self.append_frame(frame, now);
         } else {
+            if self.early_frames.is_empty() {
+                tracing::warn!(
+                    "{}, so it is dropped until {} ms before the video's next key frame",
+                    self.run.describe_change(&frame.track),
+                    MAX_AUDIO_LEAD * 1000 / TICKS_PER_SECOND
+                );
+            }
             if self.early_frames.len() == MAX_EARLY_FRAME_COUNT {
                 self.early_frames.pop_front();
             }

@@ -64,6 +64,12 @@ fn change_format(frames: &mut [SentFrame], id: u16, first_index: i64) {
     }
 }
 
+/// Returns the index and the sender's time of each frame.
+fn list_sender_times(frames: &[SentFrame]) -> Vec<(i64, i64)> {
+    let get_times = |sent: &SentFrame| (sent.index, sent.frame.decode_time.unwrap() / FRAME_TICKS);
+    frames.iter().map(get_times).collect()
+}
+
 fn create_splitter(decodes_video: bool) -> RunSplitter {
     let mut splitter = RunSplitter::new(decodes_video);
     splitter.handle_event(
@@ -134,13 +140,45 @@ fn jump_of_the_clock_loses_no_frame_and_keeps_the_synchronization() {
 #[test]
 fn single_wrong_timestamp_is_replaced() {
     for (id, index) in [(VIDEO, 50), (VIDEO, 40), (AUDIO, 50)] {
-        for frame_count in [6000, 15, 12, 7, -7, -12, -15, -6000] {
+        for frame_count in [6000, 15, 12, 7, 4, 2, -2, -4, -7, -12, -15, -6000] {
             let mut frames = build_frames(0..100, 0..100);
             shift_times(&mut frames, id, index..index + 1, frame_count);
             let expected_runs = [build_run(0, 0..100, 0..100)];
             assert_eq!(split_frames(frames), expected_runs, "{id} {frame_count}");
         }
     }
+}
+
+#[test]
+fn step_back_that_long_audio_packets_hide_keeps_the_synchronization() {
+    for (video_index, audio_index) in [(100, 104), (102, 100), (100, 100)] {
+        let mut frames = build_frames(0..200, 0..200);
+        frames.retain(|sent| sent.frame.track.is_video || sent.index % 4 == 0);
+        shift_times(&mut frames, VIDEO, video_index..200, -7);
+        shift_times(&mut frames, AUDIO, audio_index..200, -7);
+        let expected_runs = [build_run(0, 0..200, (0..200).step_by(4))];
+        assert_eq!(split_frames(frames), expected_runs, "{video_index}");
+    }
+}
+
+#[test]
+fn short_step_back_of_long_audio_packets_is_not_taken_for_a_wrong_timestamp() {
+    let mut frames = build_frames(0..0, 0..100);
+    frames.retain(|sent| sent.index % 4 == 0);
+    shift_times(&mut frames, AUDIO, 60..100, -5);
+    let expected_runs = [[Vec::new(), list_sender_times(&frames)]];
+    assert_eq!(split_frames(frames), expected_runs);
+}
+
+#[test]
+fn reordered_timestamps_are_not_replaced() {
+    let mut frames = build_frames(0..100, 0..0);
+    for index in (1..97).step_by(3) {
+        shift_times(&mut frames, VIDEO, index..index + 1, 2);
+        shift_times(&mut frames, VIDEO, index + 1..index + 3, -1);
+    }
+    let expected_runs = [[list_sender_times(&frames), Vec::new()]];
+    assert_eq!(split_frames(frames), expected_runs);
 }
 
 #[test]
