@@ -1,7 +1,5 @@
 # UC7: a key frame after a pause is separated from its GOP
 
-**Status.** Fixed for video with B-frames. Open without them.
-
 **Found by** a model tester of the clients, with ffmpeg's documented output and no video for 4 s.
 
 **Symptom.** The key frame is a segment of its own before the gaps, players freeze on it, and the other 59 frames of its GOP are not published.
@@ -14,15 +12,16 @@ The reader puts the hole after a long sample.
 - With B-frames, the key frame's composition offset already spans the pause, so it was presented 4 s late, after its whole GOP.
 - ffmpeg's MP4 muxer keeps timestamps, so a long key frame does precede its pause. A screen capture of slides was one slide late.
 
-**Fix.** No presentation time changes. If the composition offsets show that the key frame, and the frames up to the long one in its fragment,
-are presented after the hole, their decode times move behind it and their offsets shrink by as much. Any other sample stays.
+**A fix that was too narrow.** Decode times moved behind the hole if the composition offsets put the key frame there. This entry then called video with
+B-frames fixed, and a model reviewer showed that it was not (RX4): the muxer also rewrites the presentation time of a segment's first sample.
+With `-bf 0`, ffmpeg 5.1 writes the same `tfdt`, duration and flags for a key frame that precedes a pause as for one that follows it, so no rule can choose its side.
 
-**Why the rest is open.** Moving only the first sample after an `styp` box would spare the MP4 muxer, but would still be a guess.
-With `-bf 0`, ffmpeg 5.1 writes the same `tfdt`, duration and flags for a key frame at 6 s that precedes a pause as for one at 10 s that follows it.
-With a fixed GOP the two are equally likely. Moving only the decode time there, with an offset of -4 s, was not tried: the frame would be presented
-before its own segment.
+**Fix.** The key frame is on both sides. It keeps its times, and the reader puts a copy at the end of the hole if the next sample begins there and depends on it.
+If the key frame did precede the pause, the copy shows what is on the screen already. If it followed, the copy has its true time. A slide that another key
+frame follows gets no copy. Dependent frames that are presented after the hole are decoded after the copy, and a whole GOP that is presented there moves without one.
 
-**Cost.** Without B-frames, video resumes one GOP late if a segment's key frame borders on the pause.
+**Cost.** One more frame, with any captions in it. A key frame that the muxer has moved is shown during the pause. The copy needs the next sample in the same request,
+as both of ffmpeg's forms have it. After a pause later in a GOP, video still resumes at the next key frame (FR7).
 
-**Tests.** `key_frame_presented_after_a_hole_is_decoded_after_it_and_keeps_its_presentation_time`, `key_frame_presented_before_a_hole_keeps_its_times`,
-`key_frame_near_pause_gets_wrong_time.py` and `slide_is_published_after_its_pause.py`. `video_pause_separates_key_frame_from_its_gop.py` shows the open part.
+**Tests.** `key_frame_before_a_hole_is_repeated_for_the_rest_of_its_gop`, `key_frame_presented_after_a_hole_is_decoded_after_it_and_keeps_its_presentation_time`,
+`frames_that_are_presented_before_a_hole_keep_their_times`, and the cases UC7.

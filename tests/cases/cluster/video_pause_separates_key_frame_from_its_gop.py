@@ -3,8 +3,11 @@
 Trigger: the documented DASH output of ffmpeg gets no video from 20 s to 24 s, while the audio continues. ffmpeg gives the
 next key frame the time 20 s and a duration of 4.03 s.
 Expected: every frame that ffmpeg has encoded is published, and the player freezes for under twice the pause.
+`b_frames` and `--forced` select B-frames, and key frames by time.
 --control: no pause.
 """
+
+import sys
 
 from support.browser import EDGE_SETTINGS, FRAME_RATE, Browser, get_edge_url, wait_for_segment
 from support.environment import IS_CONTROL, get_option, get_time, log_event
@@ -16,6 +19,7 @@ from support.runner import run_case
 
 DURATION_S, PAUSE_S = 46, 0 if IS_CONTROL else get_option("pause_s", 4.0)
 FIRST_MISSING_FRAME, MISSING_FRAME_COUNT = round(get_option("start_s", 20.0) * FRAME_RATE), round(PAUSE_S * FRAME_RATE)
+VIDEO_OPTIONS = f"-bf {get_option('b_frames', 0)}" + " -force_key_frames expr:gte(t,n_forced*2)" * ("--forced" in sys.argv)
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -25,7 +29,7 @@ async def run_scenario(cluster: GatewayCluster) -> None:
     selection = rf"select=lt(n\,{FIRST_MISSING_FRAME})+gte(n\,{FIRST_MISSING_FRAME + MISSING_FRAME_COUNT})"
     command = f"ffmpeg -v error -nostdin -re -f lavfi -i {source}".split()
     for track, options in (
-        ("video", f"-map 0:v -vf {selection} -fps_mode vfr {FIXED_GOP}"),
+        ("video", f"-map 0:v -vf {selection} -fps_mode vfr {FIXED_GOP} {VIDEO_OPTIONS}"),
         ("audio", "-map 0:a -c:a aac"),
     ):
         command += f"{options} {UNSHIFTED_DASH_MUXER} {TRACK_FILE_NAMES} -http_opts".split()

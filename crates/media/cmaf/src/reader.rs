@@ -47,6 +47,8 @@ pub struct FragmentReader {
     dropout_filler: DropoutFiller,
     /// The earliest presentation time of the latest fragment that was marked as the first of a segment.
     segment_start_ticks: Option<i64>,
+    /// A copy of the key frame before the hole that ended the previous fragment, at the end of that hole.
+    repeated_key_frame: Option<Sample>,
 }
 
 impl FragmentReader {
@@ -74,6 +76,7 @@ impl FragmentReader {
     /// - overlaps the end of the previous fragment by whole samples, but by less than 1 s
     /// - has a sample that lasts under 1 µs
     /// - has a sample that spans a hole, which then lies between two fragments
+    /// - continues a GOP of which only the key frame precedes a hole, so that a copy of that comes first
     /// - has a shorter dropout of AAC or Opus, which then has silent frames
     /// - has an `emsg` box of version 0, which counts from the encoder's segment if that is marked, and
     ///   else from this fragment
@@ -91,7 +94,7 @@ impl FragmentReader {
         if init.is_video() {
             samples.iter_mut().for_each(correct_flags);
         }
-        self.shorten_samples_at_holes(&mut samples, init);
+        let key_frames = self.shorten_samples_at_holes(&mut samples, init);
         self.dropout_filler.fill_dropouts(&mut samples, init);
         self.remove_overlap(&mut samples, init)?;
 
@@ -103,6 +106,7 @@ impl FragmentReader {
         }
         let converted = (self.segment_start_ticks.or(start_ticks))
             .and_then(|ticks| convert_relative_events(&bytes, ticks, init));
+        let samples = self.insert_key_frames(samples, key_frames);
         if converted.is_none()
             && parsed.has_cmaf_layout
             && !samples.is_empty()
@@ -156,12 +160,46 @@ impl FragmentReader {
         Ok(())
     }
 
-    fn shorten_samples_at_holes(&mut self, samples: &mut [Sample], init: &InitSection) {
+    /// Puts each of `key_frames` before the sample that begins at its end, if that depends on it.
+    fn insert_key_frames(&mut self, samples: Vec<Sample>, key_frames: Vec<Sample>) -> Vec<Sample> {
+        let first_time = samples.first().map(|sample| sample.decode_time);
+        let previous = (self.repeated_key_frame.take())
+            .filter(|key| first_time.is_none_or(|time| time == key.end_time()));
+        let mut key_frames = previous.into_iter().chain(key_frames).peekable();
+        if key_frames.peek().is_none() {
+            return samples;
+        }
+        let mut output = Vec::new();
+        for sample in samples {
+            while let Some(key) = key_frames.next_if(|key| key.end_time() <= sample.decode_time) {
+                let is_needed = !sample.is_independent
+                    && key.end_time() == sample.decode_time
+                    && output
+                        .last()
+                        .is_none_or(|last: &Sample| last.end_time() <= key.decode_time);
+                output.extend(is_needed.then_some(key));
+            }
+            output.push(sample);
+        }
+        self.repeated_key_frame = key_frames.next_back();
+        output
+    }
+
+    /// Returns the key frames that the samples after the holes may need.
+    fn shorten_samples_at_holes(
+        &mut self,
+        samples: &mut [Sample],
+        init: &InitSection,
+    ) -> Vec<Sample> {
+        let (mut key_frames, mut key_index) = (Vec::new(), None);
         for index in 0..samples.len() {
             let next_duration = samples.get(index + 1).map(|next| next.duration);
             let regular_duration =
                 (self.regular_duration.or(next_duration)).filter(|&duration| duration > 0);
             let sample = &mut samples[index];
+            if sample.is_independent && init.is_video() {
+                key_index = Some(index);
+            }
             let duration_us = init.convert_to_us(sample.duration.into());
             let spans_hole = regular_duration.map_or(duration_us > MAX_DURATION_US, |regular| {
                 let min_hole_us = match init.convert_to_us(regular.into()) {
@@ -176,31 +214,41 @@ impl FragmentReader {
                     regular_duration.unwrap_or(init.timescale.div_ceil(DEFAULT_FRAME_RATE));
                 let hole_ticks = i64::from(sample.duration) - i64::from(duration);
                 sample.duration = duration;
-                if init.is_video() {
-                    move_key_frame_after_hole(&mut samples[..=index], hole_ticks);
+                if let Some(key_index) = key_index.take() {
+                    key_frames.extend(move_gop_after_hole(
+                        &mut samples[key_index..=index],
+                        hole_ticks,
+                    ));
                 }
             }
             self.regular_duration = Some(samples[index].duration);
         }
+        key_frames
     }
 }
 
-/// Delays the decode times of the last GOP in `samples` by the `hole_ticks` that follow it, if its key frame
-/// is presented after that hole. Presentation times stay. With B-frames, an encoder gives the first frames
-/// after a pause decode times from before it, and the later frames depend on them.
-fn move_key_frame_after_hole(samples: &mut [Sample], hole_ticks: i64) {
-    let key_index = samples.iter().rposition(|sample| sample.is_independent);
-    let (Some(key_index), Ok(hole_ticks @ 1..)) = (key_index, i32::try_from(hole_ticks)) else {
-        return;
-    };
-    let gop = &mut samples[key_index..];
+/// Delays the decode times in `gop` by the `hole_ticks` that follow it, if its dependent frames are all
+/// presented after that hole. Presentation times stay. With B-frames, an encoder gives the first frames after a
+/// pause decode times from before it, and the later frames depend on them.
+///
+/// A key frame that is presented before the hole stays, and its delayed copy is returned. That shows the picture
+/// that is already on the screen.
+fn move_gop_after_hole(gop: &mut [Sample], hole_ticks: i64) -> Option<Sample> {
+    let hole_ticks = i32::try_from(hole_ticks).ok().filter(|&ticks| ticks > 0)?;
     // An offset also has the reordering delay, which can be negative.
-    if (gop.iter()).all(|sample| sample.composition_offset > hole_ticks / 2) {
-        for sample in gop {
-            sample.decode_time += i64::from(hole_ticks);
-            sample.composition_offset -= hole_ticks;
-        }
+    let follows_hole = |sample: &Sample| sample.composition_offset > hole_ticks / 2;
+    if !gop[1..].iter().all(follows_hole) {
+        return None;
     }
+    let copy = (!follows_hole(&gop[0])).then(|| Sample {
+        decode_time: gop[0].decode_time + i64::from(hole_ticks),
+        ..gop[0].clone()
+    });
+    for sample in &mut gop[usize::from(copy.is_some())..] {
+        sample.decode_time += i64::from(hole_ticks);
+        sample.composition_offset -= hole_ticks;
+    }
+    copy
 }
 
 /// Delays each sample until `start_time` and the end of the previous one, and makes it last at least

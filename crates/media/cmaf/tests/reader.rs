@@ -336,41 +336,83 @@ fn lengthened_sample_becomes_a_hole_unless_all_are_long() {
     assert_eq!(read_audio_times(reader, &trafs), Ok(vec![(0, 1024)]));
 }
 
-/// Reads one GOP from time 0, and returns each sample's decode and presentation time. The unit is 1/30 s.
-fn read_gop_times(durations: &[u32], composition_offsets: &[u32]) -> Vec<(i64, i64)> {
+/// Reads fragments that follow each other from time 0. Each sample has its flags, duration and composition offset.
+/// Returns the decode time, presentation time and duration of each sample. The unit is 1/30 s.
+fn read_video_times(fragments: &[&[(u32, u32, u32)]]) -> Vec<[i64; 3]> {
     let init = parse_init(H264);
     let frame_ticks = init.timescale / 30;
-    let convert_to_ticks =
-        |counts: &[u32]| Vec::from_iter(counts.iter().map(|count| count * frame_ticks));
-    let mut traf = TrackFragment::new(Some(0), &convert_to_ticks(durations));
-    traf.composition_offsets = convert_to_ticks(composition_offsets);
-    for (_, flags, _) in &mut traf.runs[0][1..] {
-        *flags = NON_SYNC;
+    let (mut trafs, mut start_ticks) = (Vec::new(), 0);
+    for samples in fragments {
+        let durations = Vec::from_iter(samples.iter().map(|sample| sample.1 * frame_ticks));
+        let mut traf = TrackFragment::new(Some(start_ticks), &durations);
+        for (entry, &(flags, _, offset)) in traf.runs[0].iter_mut().zip(*samples) {
+            entry.1 = flags;
+            traf.composition_offsets.push(offset * frame_ticks);
+        }
+        start_ticks += i64::from(durations.iter().sum::<u32>());
+        trafs.push(traf);
     }
     let reader = &mut FragmentReader::with_sample_duration(frame_ticks);
-    let fragments = read_fragments(reader, &[traf], &init).unwrap();
-    let samples = fragments.iter().flat_map(|fragment| &fragment.samples);
-    Vec::from_iter(samples.map(|sample| {
-        [0, sample.composition_offset]
-            .map(|offset| (sample.decode_time + i64::from(offset)) / i64::from(frame_ticks))
-            .into()
+    let mut samples = Vec::new();
+    for traf in &trafs {
+        let bytes = build_fragment(std::slice::from_ref(traf));
+        let fragments = reader.read_fragments(bytes, &init).unwrap();
+        samples.extend(fragments.into_iter().flat_map(|fragment| fragment.samples));
+    }
+    let mut data = Vec::from_iter(samples.iter().map(|sample| &sample.data));
+    data.dedup();
+    let entries = trafs.iter().flat_map(|traf| &traf.runs[0]);
+    assert_eq!(data, Vec::from_iter(entries.map(|entry| &entry.2)));
+    Vec::from_iter(samples.iter().map(|sample| {
+        let presentation_time = sample.decode_time + i64::from(sample.composition_offset);
+        [
+            sample.decode_time,
+            presentation_time,
+            sample.duration.into(),
+        ]
+        .map(|ticks| ticks / i64::from(frame_ticks))
     }))
 }
 
 #[test]
 fn key_frame_presented_after_a_hole_is_decoded_after_it_and_keeps_its_presentation_time() {
-    assert_eq!(read_gop_times(&[121], &[120]), [(120, 120)]);
+    assert_eq!(read_video_times(&[&[(SYNC, 121, 120)]]), [[120, 120, 1]]);
     assert_eq!(
-        read_gop_times(&[1, 121], &[120, 122]),
-        [(120, 120), (121, 123)]
+        read_video_times(&[&[(SYNC, 1, 120), (NON_SYNC, 121, 122)], &[(NON_SYNC, 1, 0)]]),
+        [[120, 120, 1], [121, 123, 1], [122, 122, 1]]
     );
 }
 
 #[test]
-fn key_frame_presented_before_a_hole_keeps_its_times() {
-    assert_eq!(read_gop_times(&[121], &[]), [(0, 0)]);
-    assert_eq!(read_gop_times(&[121, 1], &[2]), [(0, 2), (121, 121)]);
-    assert_eq!(read_gop_times(&[1, 121], &[0, 121]), [(0, 0), (1, 122)]);
+fn frames_that_are_presented_before_a_hole_keep_their_times() {
+    for flags in [SYNC, NON_SYNC] {
+        assert_eq!(read_video_times(&[&[(flags, 121, 0)]]), [[0, 0, 1]]);
+        assert_eq!(
+            read_video_times(&[&[(flags, 121, 0)], &[(SYNC, 1, 0)]]),
+            [[0, 0, 1], [121, 121, 1]]
+        );
+        assert_eq!(
+            read_video_times(&[&[(flags, 1, 0), (NON_SYNC, 121, 0)], &[(NON_SYNC, 1, 0)]]),
+            [[0, 0, 1], [1, 1, 1], [122, 122, 1]]
+        );
+    }
+    // Without their key frame, nothing can be decoded after the hole.
+    assert_eq!(
+        read_video_times(&[&[(NON_SYNC, 121, 120)], &[(NON_SYNC, 1, 0)]]),
+        [[0, 120, 1], [121, 121, 1]]
+    );
+}
+
+#[test]
+fn key_frame_before_a_hole_is_repeated_for_the_rest_of_its_gop() {
+    let (key, next) = ((SYNC, 121, 2), (NON_SYNC, 1, 2));
+    let expected = [[0, 2, 1], [120, 122, 1], [121, 123, 1]];
+    assert_eq!(read_video_times(&[&[key], &[next]]), expected);
+    assert_eq!(read_video_times(&[&[key, next]]), expected);
+    assert_eq!(
+        read_video_times(&[&[(SYNC, 1, 0), (NON_SYNC, 121, 122)], &[(NON_SYNC, 1, 0)]]),
+        [[0, 0, 1], [120, 120, 1], [121, 123, 1], [122, 122, 1]]
+    );
 }
 
 #[test]
