@@ -1,6 +1,6 @@
 //! Finds the key frames and the parameter sets of coded video.
 
-use bytes::{Bytes, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use memchr::memmem;
 
 use crate::frame::FrameType;
@@ -156,12 +156,30 @@ pub(crate) fn contains_unit(bytes: &[u8], unit: &[u8]) -> bool {
     memmem::find(bytes, unit).is_some()
 }
 
-/// Returns `None` unless `bytes` consists of units that each follow a length of `prefix_bytes`.
-pub(crate) fn split_prefixed_units(mut bytes: &[u8], prefix_bytes: usize) -> Option<Vec<&[u8]>> {
+/// Returns the units of an RTMP message, except for empty ones, at which Chromium's demuxer fails. Each should
+/// follow a length of `prefix_bytes`, but some senders write start codes.
+pub(crate) fn split_message_units(bytes: &[u8], prefix_bytes: usize) -> Option<Vec<&[u8]>> {
+    let has_start_code = prefix_bytes == 4 && bytes.starts_with(b"\0\0\0\x01");
+    let mut units = split_prefixed_units(bytes, prefix_bytes)
+        .or_else(|| has_start_code.then(|| split_byte_stream(bytes)))?;
+    units.retain(|unit| !unit.is_empty());
+    Some(units)
+}
+
+pub(crate) fn join_prefixed_units(units: &[&[u8]], prefix_bytes: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for unit in units {
+        bytes.put_uint(unit.len() as u64, prefix_bytes);
+        bytes.put_slice(unit);
+    }
+    bytes
+}
+
+/// Returns `None` unless `bytes` consists of units that each follow a length of `prefix_bytes`, and of padding.
+fn split_prefixed_units(mut bytes: &[u8], prefix_bytes: usize) -> Option<Vec<&[u8]>> {
     let mut units = Vec::new();
-    while !bytes.is_empty() {
-        let prefix = bytes.split_off(..prefix_bytes)?.iter();
-        let length = prefix.fold(0, |length, &byte| length << 8 | usize::from(byte));
+    while let Some(prefix) = bytes.split_off(..prefix_bytes) {
+        let length = (prefix.iter()).fold(0, |length, &byte| length << 8 | usize::from(byte));
         units.push(bytes.split_off(..length)?);
     }
     Some(units)

@@ -8,7 +8,7 @@ use super::{AUDIO_TAG, TICKS_PER_MS, VIDEO_TAG, writer::MAX_PAYLOAD_BYTES};
 use crate::{
     frame::{Frame, FrameType, MediaEvent, Track},
     report::Warnings,
-    video::{UnitType, VideoCodec, contains_unit, split_prefixed_units},
+    video::{UnitType, VideoCodec, contains_unit, join_prefixed_units, split_message_units},
 };
 
 /// The flags, the packet type and the composition offset precede the data of H.264.
@@ -19,6 +19,8 @@ const AVC_INTER_FRAME_FLAGS: u8 = 0x27;
 pub(crate) struct FlvReader {
     audio_header: Bytes,
     video_header: Bytes,
+    /// The latest picture parameter sets of H.264, if `video_header` lacks one of them.
+    picture_sets: Vec<Vec<u8>>,
     /// The latest picture of H.264, which the next message may continue.
     picture: Option<Picture>,
     events: Vec<MediaEvent>,
@@ -46,6 +48,7 @@ impl Default for FlvReader {
         Self {
             audio_header: Bytes::new(),
             video_header: Bytes::new(),
+            picture_sets: Vec::new(),
             picture: None,
             events: vec![MediaEvent::Tracks {
                 video: Some(VIDEO_TAG.into()),
@@ -64,6 +67,7 @@ impl FlvReader {
             Content::SequenceHeader if is_video => {
                 self.finish_picture();
                 self.video_header = payload;
+                self.picture_sets.clear();
             }
             Content::SequenceHeader => self.audio_header = payload,
             Content::Frame { .. } if is_video && payload[0] & 0x8f == 7 => {
@@ -93,17 +97,19 @@ impl FlvReader {
 
     /// Some senders write one message for each NAL unit, but a sample must be a whole picture.
     fn read_avc(&mut self, timestamp_ms: u32, payload: &[u8]) {
-        let units = self.split_units(payload);
-        let types = units.iter().flatten();
-        let mut types = types.map(|unit| (VideoCodec::H264.classify_unit(unit), unit));
+        let Some(units) = self.split_units(payload) else {
+            return self.discard_video();
+        };
+        let mut types = (units.iter()).map(|unit| (VideoCodec::H264.classify_unit(unit), unit));
         let first_slice = types.clone().find(|(kind, _)| kind.is_slice());
-        let has_slice = units.is_none() || first_slice.is_some();
+        let has_slice = first_slice.is_some();
         let continues_picture = match first_slice {
             // `first_mb_in_slice` is above 0.
             Some((_, slice)) => slice.get(1).is_some_and(|byte| byte & 0x80 == 0),
-            None => !has_slice && types.all(|(kind, _)| kind == UnitType::Trailer),
+            None => types.all(|(kind, _)| kind == UnitType::Trailer),
         };
-        let (prefix, data) = payload.split_at(AVC_PREFIX_BYTES);
+        let prefix = &payload[..AVC_PREFIX_BYTES];
+        let data = join_prefixed_units(&units, self.get_length_bytes().into());
         match &mut self.picture {
             Some(picture)
                 if (continues_picture || !picture.has_slice)
@@ -113,17 +119,24 @@ impl FlvReader {
                     picture.payload[..AVC_PREFIX_BYTES].copy_from_slice(prefix);
                     (picture.timestamp_ms, picture.has_slice) = (timestamp_ms, has_slice);
                 }
-                picture.payload.extend_from_slice(data);
+                picture.payload.extend_from_slice(&data);
             }
             _ => {
                 self.finish_picture();
                 self.picture = Some(Picture {
                     timestamp_ms,
                     has_slice,
-                    payload: payload.into(),
+                    payload: [prefix, &data].concat(),
                 });
             }
         }
+    }
+
+    /// Leaves out a message of video that no demuxer would accept.
+    fn discard_video(&mut self) {
+        self.finish_picture();
+        (self.warnings).warn_once("a message of the video has invalid NAL unit lengths".into());
+        self.events.push(MediaEvent::Loss(VIDEO_TAG.into()));
     }
 
     fn finish_picture(&mut self) {
@@ -131,14 +144,14 @@ impl FlvReader {
             return;
         };
         let is_marked = is_marked_as_key_frame(&picture.payload);
-        let frame_type = match self.split_units(&picture.payload) {
-            Some(units) => {
-                self.update_avc_header(&units);
-                VideoCodec::H264.classify_frame(&units, is_marked)
-            }
-            None if is_marked => FrameType::Key,
-            None => FrameType::Dependent,
-        };
+        let units = self.split_units(&picture.payload).unwrap_or_default();
+        self.update_avc_header(&units);
+        let frame_type = VideoCodec::H264.classify_frame(&units, is_marked);
+        if let Some(data) = self.restore_picture_sets(&units, frame_type)
+            && AVC_PREFIX_BYTES + data.len() <= MAX_PAYLOAD_BYTES
+        {
+            picture.payload.splice(AVC_PREFIX_BYTES.., data);
+        }
         picture.payload[0] = match frame_type {
             FrameType::Key | FrameType::OpenKey => AVC_KEY_FRAME_FLAGS,
             FrameType::Refresh | FrameType::Dependent => AVC_INTER_FRAME_FLAGS,
@@ -149,6 +162,30 @@ impl FlvReader {
             picture.timestamp_ms,
             picture.payload.into(),
         );
+    }
+
+    /// Stores the picture parameter sets among `units`. Returns the data of a key frame that lacks the latest ones,
+    /// with those added.
+    fn restore_picture_sets(&mut self, units: &[&[u8]], frame_type: FrameType) -> Option<Vec<u8>> {
+        let sets = VideoCodec::H264.filter_units(units, UnitType::PictureParameters);
+        if !sets.is_empty() {
+            let is_known = sets
+                .iter()
+                .all(|unit| contains_unit(&self.video_header, unit));
+            self.picture_sets =
+                Vec::from_iter(sets.into_iter().filter(|_| !is_known).map(Vec::from));
+            return None;
+        }
+        if self.picture_sets.is_empty() || frame_type == FrameType::Dependent {
+            return None;
+        }
+        let index = units.iter().position(|unit| {
+            let kind = VideoCodec::H264.classify_unit(unit);
+            !matches!(kind, UnitType::Delimiter | UnitType::SequenceParameters)
+        })?;
+        let mut units = units.to_vec();
+        units.splice(index..index, self.picture_sets.iter().map(Vec::as_slice));
+        Some(join_prefixed_units(&units, self.get_length_bytes().into()))
     }
 
     /// A relay that copies a transport stream sends new parameter sets only inside the frames.
@@ -192,7 +229,7 @@ impl FlvReader {
     }
 
     fn split_units<'a>(&self, payload: &'a [u8]) -> Option<Vec<&'a [u8]>> {
-        split_prefixed_units(&payload[AVC_PREFIX_BYTES..], self.get_length_bytes().into())
+        split_message_units(&payload[AVC_PREFIX_BYTES..], self.get_length_bytes().into())
     }
 
     fn get_length_bytes(&self) -> u8 {

@@ -66,6 +66,24 @@ fn messages_of_one_picture_become_one_frame() {
 }
 
 #[test]
+fn frames_have_only_whole_units_with_their_lengths() {
+    let valid = encode_avc(0x17, &[SEI, IDR_SLICE]);
+    let start_codes = [&valid[..5], b"\0\0\0\x01", SEI, b"\0\0\x01", IDR_SLICE].concat();
+    for messages in [
+        vec![encode_avc(0x17, &[SEI, b"", IDR_SLICE, b""])],
+        vec![valid.clone(), encode_avc(0x27, &[b""])],
+        vec![[&valid[..], b"\0\0"].concat()],
+        vec![start_codes],
+        vec![valid.clone(), valid[..valid.len() - 1].into()],
+    ] {
+        let tags = std::iter::once(AVC_HEADER.into()).chain(messages.clone());
+        let frames = read_frames(VIDEO_TAG, tags.map(|payload| (0, payload)).collect());
+        let payloads = Vec::from_iter(frames.iter().map(|frame| &frame.payload));
+        assert_eq!(payloads, [&valid], "{messages:?}");
+    }
+}
+
+#[test]
 fn parameter_sets_inside_a_frame_replace_the_sequence_header() {
     let tags = [b"\x67\x42\0\x1eA", b"\x67\x42\0\x1eB"]
         .map(|sequence_set| (0, encode_avc(0x17, &[sequence_set, b"\x68P", IDR_SLICE])));
@@ -75,6 +93,27 @@ fn parameter_sets_inside_a_frame_replace_the_sequence_header() {
         .map(|&byte| if byte == b'A' { b'B' } else { byte });
     assert_eq!(frames[0].track.header, AVC_HEADER);
     assert_eq!(frames[1].track.header, Vec::from_iter(changed_header));
+}
+
+#[test]
+fn key_frame_gets_the_picture_parameter_set_that_the_header_lacks() {
+    let (new_set, old_set): (&[u8], &[u8]) = (b"\x68Q", b"\x68P");
+    let (sent, expected): (Vec<_>, Vec<_>) = [
+        (0x17, &[new_set, IDR_SLICE][..], &[new_set, IDR_SLICE][..]),
+        (0x27, &[INTER_SLICE], &[INTER_SLICE]),
+        (0x17, &[SEI, IDR_SLICE], &[new_set, SEI, IDR_SLICE]),
+        (0x27, &[old_set, INTER_SLICE], &[old_set, INTER_SLICE]),
+        (0x17, &[IDR_SLICE], &[IDR_SLICE]),
+    ]
+    .into_iter()
+    .map(|(flags, sent, expected)| ((0, encode_avc(flags, sent)), encode_avc(flags, expected)))
+    .collect();
+    let frames = read_frames(VIDEO_TAG, [vec![(0, AVC_HEADER.into())], sent].concat());
+    assert!(frames.iter().all(|frame| frame.track == frames[0].track));
+    assert_eq!(
+        Vec::from_iter(frames.into_iter().map(|frame| frame.payload)),
+        expected
+    );
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# AC1 and AC6: the bridge copied H.264 from RTMP that browsers cannot decode
+
+**Found by** a model tester of the clients, from public reports of drones and relays.
+
+| Bug | Symptom | Cause | Fix |
+|---|---|---|---|
+| AC1 | One NAL unit of length 0, two bytes of padding, or start codes in place of lengths froze every viewer. | The bridge split each message into units, but passed the original bytes on. It took a failed split for a slice. | It writes the units that it has found, without empty ones. A message with neither form is a logged loss, so the video resumes at a key frame. |
+| AC6 | After a new picture parameter set inside a frame, no later segment decoded by itself. | Only a new sequence parameter set replaced the header. | A key frame without a picture parameter set gets the latest ones, if the header lacks them. A new run for each would repeat [RW4](rw4-hevc-picture-parameter-sets.md). |
+
+**Cost.** One more copy of each frame. HEVC from RTMP is still copied unread.
+
+**Tests.** `frames_have_only_whole_units_with_their_lengths`, `key_frame_gets_the_picture_parameter_set_that_the_header_lacks`, and the cases.
