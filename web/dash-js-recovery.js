@@ -46,6 +46,9 @@ export function addRecovery(player, video) {
     if (now < dueTime) return;
     const target = findNextPeriodStart(player.getDashAdapter().getStreamsInfo(), position);
     if (target !== undefined) {
+      // In a start-over, the limit of a seek can lie before the position.
+      if (player.isDynamic() && player.getDvrWindow().end - player.getTargetLiveDelay() <= position)
+        return;
       awaitsRequest = true;
       player.seekToPresentationTime(target);
       position = video.currentTime;

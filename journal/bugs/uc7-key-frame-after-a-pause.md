@@ -20,6 +20,8 @@ With `-bf 0`, ffmpeg 5.1 writes the same `tfdt`, duration and flags for a key fr
 If the key frame did precede the pause, the copy shows what is on the screen already. If it followed, the copy has its true time. A slide that another key
 frame follows gets no copy. Dependent frames that are presented after the hole are decoded after the copy, and a whole GOP that is presented there moves without one.
 
+In three live runs hls.js played the restored GOP twice, and once skipped it after its stall.
+
 **Cost.** One more frame, with any captions in it. A key frame that the muxer has moved is shown during the pause. The copy needs the next sample in the same request,
 as both of ffmpeg's forms have it. After a pause later in a GOP, video still resumes at the next key frame (FR7).
 

@@ -14,7 +14,7 @@ changes for it. Shaka reads essential properties only of the manifest and of ada
 **Rejected.** Dropping the period would withdraw media from under a viewer who has joined in it.
 
 **Cost.** A Shaka viewer who rewinds now skips that period instead of playing the whole stream without sound, and needs `shaka-recovery.js` if it lasts over 10 s (V26).
-A clip that begins in such a period gets no placeholder, because Shaka could not start there. An archive has no server that could redirect ffmpeg.
+A clip that begins in such a period gets no placeholder, because Shaka could not start there. Dropping that period would remove requested video for every client, so the case `--clip` is open.
 
 **Tests.** `period_without_audio_gets_a_placeholder_once_the_audio_has_returned`, `clip_that_begins_or_ends_in_gaps_of_the_audio_needs_several_periods`,
 `ffmpeg_gets_hls_instead_of_a_finished_manifest_with_two_periods`, and the cases.

@@ -14,7 +14,7 @@ test("dash.js seeks to the next period only from the end of its own", () => {
   expect(targets).toEqual([undefined, 165, 165, undefined]);
 });
 
-test("dash.js repeats a seek that fell short, and reloads if it then requests nothing", () => {
+test("dash.js never seeks back, repeats a seek that fell short, and reloads if it then requests nothing", () => {
   mock.timers.enable({ apis: ["setInterval", "Date"] });
   mock.method(performance, "now", () => Date.now());
   for (const isLoading of [true, false]) {
@@ -23,7 +23,7 @@ test("dash.js repeats a seek that fell short, and reloads if it then requests no
       { start: 100, duration: 20 },
       { start: 122, duration: Number.POSITIVE_INFINITY },
     ];
-    const liveEdges = [121.9, 123];
+    let liveEdge = 117;
     const attachSource = mock.fn();
     let reportRequest = (_event: object) => {};
     const stop = addDashRecovery(
@@ -34,12 +34,15 @@ test("dash.js repeats a seek that fell short, and reloads if it then requests no
         },
         off() {},
         isReady: () => true,
+        isDynamic: () => true,
+        getDvrWindow: () => ({ end: liveEdge + 30 }),
+        getTargetLiveDelay: () => 30,
         getActiveStream() {},
         getDashAdapter: () => ({ getStreamsInfo: () => periods }),
         getSource: () => "manifest.mpd",
         attachSource,
         seekToPresentationTime(time: number) {
-          video.currentTime = Math.min(time, liveEdges.shift() ?? time);
+          video.currentTime = Math.min(time, liveEdge);
           reportRequest({
             request: { type: isLoading ? "MediaSegment" : "InitializationSegment" },
           });
@@ -51,8 +54,15 @@ test("dash.js repeats a seek that fell short, and reloads if it then requests no
       for (let timeMs = 0; timeMs < durationMs; timeMs += 250) mock.timers.tick(250);
     };
     video.currentTime = 119.9;
-    advanceClock(2500);
-    expect(video.currentTime).toBe(122);
+    for (const [edge, expectedTime] of [
+      [117, 119.9],
+      [121.9, 121.9],
+      [123, 122],
+    ] as const) {
+      liveEdge = edge;
+      advanceClock(1250);
+      expect(video.currentTime).toBe(expectedTime);
+    }
     advanceClock(20_000);
     const reloads = attachSource.mock.calls.map((call) => call.arguments);
     expect(reloads).toEqual(isLoading ? [] : [["manifest.mpd", "posix:122"]]);

@@ -4,7 +4,8 @@ Promise: an archive plays at any time, and a restart with another ladder keeps t
 Trigger: ffmpeg sends for 10 s, and is restarted for 10 s with its English audio replaced by Spanish audio. With
 `--rendition` the restart adds a video rendition instead. The ended stream is archived. `--control` changes nothing.
 LIVETIER_WEB names web/ after `npm ci`, and CHROMIUM the browser.
-Expected: hls.js and Shaka each play at least 15 s of the archive's 20 s.
+Expected: hls.js and Shaka each play at least 15 s of the archive's 20 s. With `--dash`, Shaka and dash.js play its DASH
+manifest, and ffmpeg saves all of that or fails with the name of the HLS playlist.
 """
 
 import asyncio
@@ -54,8 +55,16 @@ async def run_scenario(cluster) -> None:
         if status != 0:
             raise RuntimeError(output)
     log_event((root / "master.m3u8").read_text())
+    if "--dash" in sys.argv:
+        command = ["ffmpeg", "-nostdin", "-i", root / "manifest.mpd", *["-map", "0:v:0", "-f", "framecrc", "-"]]
+        copy = subprocess.run(command, capture_output=True, text=True, check=False)
+        frame_count = copy.stdout.count("\n0,")
+        log_event(f"ffmpeg: status {copy.returncode}, {frame_count} frames, {copy.stderr.splitlines()[-4:]}")
+        if frame_count < 600 and (copy.returncode == 0 or "master-m3u8" not in copy.stderr):
+            cluster.add_violation("incomplete copy", f"ffmpeg saved {frame_count} of 600 frames")
     driver = Path(__file__).parent / "support/archive_player.cjs"
-    command = ["node", driver, WEB_DIRECTORY, root, str(BASE_PORT + 190), "40", "hls.js", "shaka-hls"]
+    command = ["node", driver, WEB_DIRECTORY, root, str(BASE_PORT + 190), "40"]
+    command += ["shaka-dash", "dash.js"] if "--dash" in sys.argv else ["hls.js", "shaka-hls"]
     output = (await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, check=True)).stdout
     log_event(output)
     for result in map(json.loads, output.splitlines()):

@@ -2,10 +2,12 @@
 
 Trigger: an SRT feed of x264 with `open-gop=1` and three B-frames, as in broadcast contribution. A viewer joins after 10 s.
 Expected: the viewer gets a picture, or the bridge's log says that the feed needs `--ladder`.
+--picture: only a picture counts.
 --control: closed GOPs.
 """
 
 import asyncio
+import sys
 
 from support.bridge import Bridge
 from support.browser import EDGE_SETTINGS, Browser, get_edge_url, wait_for_segment
@@ -37,7 +39,8 @@ async def run_scenario(cluster: GatewayCluster) -> None:
             log_event(description := await player.describe())
             start_s = (await player.get_video_state())["currentTime"]
             await asyncio.sleep(2)
-            if (await player.get_video_state())["currentTime"] < start_s + 0.5 and not bridge.list_problems():
+            is_reported = bridge.list_problems() and "--picture" not in sys.argv
+            if (await player.get_video_state())["currentTime"] < start_s + 0.5 and not is_reported:
                 cluster.add_violation("no picture", description)
 
 

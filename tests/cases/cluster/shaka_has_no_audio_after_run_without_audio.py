@@ -4,10 +4,13 @@ Promise: a dead track stays in `manifest.mpd` if it is the only one of its kind 
 Trigger: ffmpeg sends video and audio, restarts for 8 s without audio, and restarts with both. Shaka then joins at the
 live edge. LIVETIER_WEB names web/ after `npm ci`, and CHROMIUM the browser.
 Expected: Shaka decodes audio and video. With --control, the second run has both. With kind=video it lacks the video.
+--clip: the players start over in the second run.
 """
 
 import asyncio
 import re
+import sys
+import time
 
 from support.browser import Browser, get_edge_url
 from support.environment import HOST, IS_CONTROL, get_option, log_event
@@ -34,14 +37,16 @@ def start_run(cluster, run: str, duration_s: int, missing_kind=None):
 async def run_scenario(cluster) -> None:
     await wait_for_exit(start_run(cluster, "a", 8))
     await wait_for_exit(start_run(cluster, "b", 8, None if IS_CONTROL else get_option("kind", "audio")))
+    query = f"?start={time.time() - 4:.3f}" if "--clip" in sys.argv else ""
     start_run(cluster, "c", 90)
     await asyncio.sleep(12)
     manifest = (await cluster.fetch_from_edge("edge-1", "/live/final/manifest.mpd")).body.decode()
     kinds = [re.findall(r'contentType="(\w+)"', period) for period in manifest.split("<Period")[1:]]
     log_event(f"the periods have the adaptation sets {kinds}")
     async with Browser() as browser:
-        url = f"{get_edge_url(cluster, 'edge-1')}/live/final/manifest.mpd"
-        players = [await browser.open_player(kind, url) for kind in ("shaka", "shaka+helpers", "dash.js")]
+        url = f"{get_edge_url(cluster, 'edge-1')}/live/final/manifest.mpd{query}"
+        kinds = ("shaka", "shaka+helpers") if query else ("shaka", "shaka+helpers", "dash.js")
+        players = [await browser.open_player(kind, url) for kind in kinds]
         await asyncio.sleep(12)
         for player in players:
             state, errors = await player.evaluate(STATE), (await player.get_observation())["errors"]

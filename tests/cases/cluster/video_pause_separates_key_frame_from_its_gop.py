@@ -19,7 +19,9 @@ from support.runner import run_case
 
 DURATION_S, PAUSE_S = 46, 0 if IS_CONTROL else get_option("pause_s", 4.0)
 FIRST_MISSING_FRAME, MISSING_FRAME_COUNT = round(get_option("start_s", 20.0) * FRAME_RATE), round(PAUSE_S * FRAME_RATE)
-VIDEO_OPTIONS = f"-bf {get_option('b_frames', 0)}" + " -force_key_frames expr:gte(t,n_forced*2)" * ("--forced" in sys.argv)
+VIDEO_OPTIONS = f"-bf {get_option('b_frames', 0)}" + " -force_key_frames expr:gte(t,n_forced*2)" * (
+    "--forced" in sys.argv
+)
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:

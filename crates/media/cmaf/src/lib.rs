@@ -74,7 +74,7 @@ pub enum CmafError {
     #[error("a fragment does not have exactly one traf box with a tfdt box")]
     TrackFragmentLayout,
     #[error(
-        "a fragment lies before time 0, at decode_time={0}; with ffmpeg, add -avoid_negative_ts make_non_negative"
+        "a fragment lies before time 0, at decode_time={0}; with ffmpeg, delay all tracks alike with -output_ts_offset"
     )]
     NegativeDecodeTime(i64),
     #[error("{0} is out of range")]

@@ -253,7 +253,7 @@ fn move_gop_after_hole(gop: &mut [Sample], hole_ticks: i64) -> Option<Sample> {
 
 /// Delays each sample until `start_time` and the end of the previous one, and makes it last at least
 /// 1 µs, so that its time in microseconds identifies it. Presentation times stay, so no other track
-/// has to move.
+/// has to move. Only video is not presented before time 0, where a browser would discard its whole GOP.
 fn delay_samples(samples: &mut [Sample], mut start_time: i64, init: &InitSection) -> Result<()> {
     let min_duration = init.timescale.div_ceil(1_000_000);
     for sample in samples {
@@ -261,6 +261,9 @@ fn delay_samples(samples: &mut [Sample], mut start_time: i64, init: &InitSection
         sample.composition_offset = i32::try_from(i64::from(sample.composition_offset) - delay)
             .map_err(|_| CmafError::OutOfRange("a composition time offset"))?;
         sample.decode_time += delay;
+        if init.is_video() && sample.decode_time + i64::from(sample.composition_offset) < 0 {
+            sample.composition_offset = 0;
+        }
         sample.duration = (i64::from(sample.duration) - delay).max(min_duration.into()) as u32;
         start_time = sample.end_time();
     }

@@ -256,6 +256,17 @@ fn negative_decode_times_are_removed_and_presentation_times_stay() {
 }
 
 #[test]
+fn video_before_time_0_is_presented_at_time_0() {
+    let (init, reader) = (parse_init(H264), &mut FragmentReader::default());
+    let mut traf = TrackFragment::new(Some(-900), &[400; 4]);
+    traf.composition_offsets = vec![400, 1200];
+    let fragments = read_fragments(reader, &[traf], &init).unwrap();
+    let times = (fragments[0].samples.iter())
+        .map(|sample| sample.decode_time + i64::from(sample.composition_offset));
+    assert_eq!(Vec::from_iter(times), [0, 700, 2, 300]);
+}
+
+#[test]
 fn fragment_before_time_0_is_delayed_unless_it_is_over_1_s_early() {
     for (start_ticks, expected) in [
         (-1024, [Ok(vec![(0, 1)]), Ok(vec![(1, 1024)])]),

@@ -16,6 +16,8 @@ const DATE_TOLERANCE_US: i64 = 500;
 /// Audio and video segments begin a few frames apart. A scheduled end at their common boundary must
 /// exclude the next segment of both.
 const SCHEDULE_TOLERANCE_US: i64 = 100_000;
+/// Chromium starts up to 1 s before the first sample of a track. Before that, it seeks for ever.
+const MAX_AUDIO_DELAY_US: i64 = 900_000;
 /// The most segments that the live playlists of a clip list before it.
 const MAX_LEAD_IN_SEGMENTS: u64 = 5;
 
@@ -223,6 +225,29 @@ impl StreamListing {
         let reference_us: i64 = references.map(|entry| i64::from(entry.duration_us)).sum();
         let duration_us = end_us.unwrap_or(0) - start_us.unwrap_or(0);
         duration_us.clamp(reference_us, reference_us + SCHEDULE_TOLERANCE_US) as u64
+    }
+
+    /// Returns the time in the playlist of `track` from the first segment of `clip` to its first audio, if
+    /// hls.js cannot start before that.
+    pub(crate) fn find_audio_delay_us(&self, track: TrackId, clip: Clip) -> Option<u64> {
+        let video = self.find_entry(clip.first_msn, true)?.header;
+        let (_, audio) = (self.iter_media_tracks())
+            .filter(|(definition, _)| definition.kind == TrackKind::Audio)
+            .filter_map(|(definition, track)| {
+                let mut runs = track.iter_runs_from(clip.first_msn);
+                let (_, msns) = runs.find(|(start, _)| start.init.is_some())?;
+                let audio = track.get_entry(msns.start.max(clip.first_msn))?.header;
+                Some(((audio.msn, definition.get_default_rank()), audio))
+            })
+            .min_by(|(first, _), (second, _)| first.cmp(second))?;
+        let is_late = audio.date_us - video.date_us > MAX_AUDIO_DELAY_US
+            && audio.discontinuity_sequence == video.discontinuity_sequence
+            && audio.msn < self.find_common_end(clip).0;
+        let listing = &self.tracks[usize::from(track)];
+        let last = listing.get_entry(audio.msn).filter(|_| is_late)?;
+        let earlier = (clip.first_msn..audio.msn).filter_map(|msn| listing.get_entry(msn));
+        let earlier_us: u64 = earlier.map(|entry| u64::from(entry.duration_us)).sum();
+        Some(earlier_us + (audio.date_us - last.header.date_us).max(0) as u64)
     }
 
     /// Whether `track` has a segment in `clip` that is no gap, or can still get one.

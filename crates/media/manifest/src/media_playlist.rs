@@ -51,7 +51,8 @@ impl StreamListing {
                 false => 0,
             };
             // Shaka ignores an offset of 0.
-            let offset = Seconds(offset_us + 1000);
+            let offset =
+                Seconds(offset_us + self.find_audio_delay_us(track, clip).unwrap_or(0) + 1000);
             append!(text, "#EXT-X-START:TIME-OFFSET={offset}\n");
         }
         if next_msn > first_msn {

@@ -118,10 +118,16 @@ mod tests {
         let state = upstream.copy_state();
         let archived = (state.timeline().find_stream("final").unwrap()).copy_excerpt(None, 64);
         let lost_segments = [1, 2].map(|msn| (livetier_timeline::TrackId(0), msn));
-        let manifests = render_manifests(&archived.replace_with_gaps(&lost_segments.into()));
+        let manifests =
+            render_manifests(&archived.clone().replace_with_gaps(&lost_segments.into()));
         let [playlist, mpd] = [0, 1].map(|index| str::from_utf8(&manifests[index].bytes).unwrap());
         let counts = ["#EXT-X-GAP", "#EXTINF"].map(|tag| playlist.matches(tag).count());
         assert_eq!(counts, [2, 5], "{playlist}");
+        // ffmpeg would read only one of the two periods.
+        assert_eq!(mpd.matches("<Period").count(), 2);
+        assert!(mpd.ends_with("</f:period>\n</MPD>\n"), "{mpd}");
+        let whole = render_manifests(&archived).remove(1).bytes;
+        assert!(whole.ends_with(b"</Period>\n</MPD>\n"));
         let runs = Vec::from_iter(mpd.split("startNumber=\"").skip(1));
         assert!(
             matches!(runs[..], [first, second]

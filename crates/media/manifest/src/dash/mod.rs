@@ -29,6 +29,12 @@ const MIN_RELOAD_INTERVAL_US: u64 = 1_000_000;
 /// Exceeds the error of a player's clock, and the difference between the starts of audio and video.
 const MIN_START_OFFSET_US: i64 = 100_000;
 const DVB_NAMESPACE: &str = "urn:dvb:dash:dash-extensions:2014-1";
+/// ffmpeg would silently save only the longest period, and an archive has no server that redirects it. It
+/// ignores the namespace and the case of an element's name, so it takes this period, and fails with its URL.
+const FFMPEG_REFUSAL: &str = " <f:period xmlns:f=\"urn:livetier:ffmpeg\" duration=\"PT2000000000S\">\
+    <f:adaptationset contentType=\"video\"><f:representation id=\"0\" bandwidth=\"1\">\
+    <f:baseurl>ffmpeg-reads-only-one-period--open-master-m3u8-instead</f:baseurl>\
+    </f:representation></f:adaptationset></f:period>\n";
 /// The parameter of a reload URL that sets [`DashOptions::duration`].
 pub const DASH_DURATION_PARAMETER: &str = "duration";
 
@@ -82,6 +88,7 @@ pub(crate) struct RenderedPeriods {
     fragments: Vec<Arc<Fragment>>,
     /// See [`periods::is_continuous`].
     is_continuous: bool,
+    count: usize,
     /// The date of the oldest listed segment.
     first_date_us: Option<i64>,
     /// The start of the first period.
@@ -165,6 +172,7 @@ fn render_periods(
         write_period_start(&mut text, stream, &period, None);
         return Some(RenderedPeriods {
             is_continuous: false,
+            count: 1,
             first_date_us: None,
             start_us: period.start_us,
             end_us: period.end_us(),
@@ -190,6 +198,7 @@ fn render_periods(
         (periods[0].tracks.iter()).filter_map(|run| run.listing.get_entry(run.msns.start));
     Some(RenderedPeriods {
         is_continuous: periods::is_continuous(stream, &periods),
+        count: periods.len(),
         first_date_us: first_entries.map(|entry| entry.header.date_us).min(),
         start_us: periods[0].start_us,
         end_us: last.end_us(),
@@ -419,7 +428,12 @@ impl ManifestWriter<'_> {
 
     fn render_trailer(&self) -> String {
         if self.options.time_url.is_empty() {
-            return "</MPD>\n".into();
+            let refusal = if self.periods.count > 1 {
+                FFMPEG_REFUSAL
+            } else {
+                ""
+            };
+            return format!("{refusal}</MPD>\n");
         }
         // dash.js resolves the URL against the page on its first attempt, and then takes the second source.
         let mut text = format!(

@@ -158,6 +158,24 @@ fn live_start_over_lists_five_earlier_segments_and_starts_after_them() {
 }
 
 #[test]
+fn clip_whose_audio_begins_late_starts_with_that_audio() {
+    for (gap_count, expected_offset) in [(0, "0.001"), (2, "4.001")] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        fixture.publish_segments(&["v0", "a0"], 1);
+        fixture.publish_segments(&["v0"], gap_count);
+        fixture.insert_gaps("a0", 101 + gap_count as u64);
+        fixture.publish_segments(&["a0", "v0"], 4);
+        let listing = fixture.extend_listing(0);
+        let clip = resolve_clip(&listing, 2.0, Some(8.0)).unwrap();
+        let text = render_playlist(&listing, Span::Clip(clip), false).unwrap();
+        assert!(
+            text.contains(&format!("TIME-OFFSET={expected_offset}\n")),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn segments_before_a_start_over_belong_to_one_run() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_segments(&["v0"], 10);

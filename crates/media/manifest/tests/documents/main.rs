@@ -1,5 +1,6 @@
 //! Documents rendered from timelines that the real sequencer produces.
 
+mod clip_model;
 mod clips;
 mod dash;
 mod dash_parser;
