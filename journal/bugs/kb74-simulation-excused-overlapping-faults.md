@@ -14,7 +14,7 @@ confirmation is judged over all of its delay, not only at its end. 66 of the 1,5
 | A corrupt prefetch was repeated only at the next sweep, up to 250 ms later. | The first retry starts at once. |
 | An election beside other faults | It is excused, as in the promise. One election alone still is not. |
 
-**The other 46:** Each was reduced to the fewest faults that still fail, which left two or three in most. All had slow or corrupt media, which no probe shows.
+**The other 46:** Each was reduced to the fewest faults that still fail, which left two or three in most. Nearly all had slow or corrupt media, which no probe shows.
 
 | Cause | Change |
 |---|---|

@@ -13,9 +13,11 @@ two round trips without a pong. The round trip follows a peak at once, which spa
 **Wrong guesses:** A first version trusted a completed handshake. In the test of a paused link it replaced working connections, so the new one must answer a ping too.
 Changing the time of pings broke two unrelated tests: a pong had counted as progress of a live part. It no longer does.
 
-**Not changed:** The connection for rewinds still waits 1 s. Its server may only be short of CPU time, and a replacement would repeat origin fetches.
-If that connection is silent on every link, rewinds get 503 for about 1.4 s.
+**The connection for rewinds** first kept its wait of 1 s, so rewinds got 503 for about 1.4 s. Its server may only be short of CPU time, or paused by the caller, and a new
+connection would then overtake it. The caller now asks on the timeline's connection whether the thread for rewinds runs, and replaces early only after that answer.
+The cut requests resume on the new connection. Retrying at another upstream would not do: its idle connection may be silent too, which takes another 0.5 s to notice.
 
 **Cost:** An upstream that pauses for 0.5 s gets a few handshakes from each caller.
 
-**Test:** `silent_connections_to_the_only_upstream_delay_a_live_part_by_less_than_its_hold_back`, and the case RA1.
+**Test:** `silent_connections_to_the_only_upstream_delay_a_live_part_by_less_than_its_hold_back`,
+`rewind_resumes_in_time_when_its_connection_to_every_upstream_is_silent`, `rewind_turn_is_answered_only_while_the_runtime_for_rewinds_runs`, and the case RA1.

@@ -2,7 +2,8 @@
 
 Usage: silent_connection_on_every_link_stalls_viewers.py [CASE...]   where CASE is {edge,shield,origin}-{one,all}-MASK
 `one` affects the links to or from one node, and `all` every link of the tier. MASK selects connections by age.
-Expected: viewers get no refusal and no part over 4 part durations late, and no upload waits for 3 s.
+Expected: viewers get no refusal and no part over 4 part durations late, and no upload waits for 3 s. With MASK 4,
+which selects the connection for rewinds, the first request for an old segment succeeds.
 """
 
 import asyncio
@@ -41,6 +42,11 @@ async def run_scenario(cluster) -> None:
             targets = targets[:1] if tier != "origin" else [await cluster.find_leader()]
         started_at = get_time()
         cluster.network.drop_connections(sources, targets, int(mask))
+        if mask == "4":
+            path = f"{publisher.get_track_path('v0')}s{CASES.index(case)}.m4s"
+            response = await cluster.fetch_from_edge("edge-1", path)
+            if response.status != 200:
+                cluster.add_violation("refusal", f"{case}: {response.describe()}")
         await read_back_parts(publisher, "edge-1", sample_count=32)
         await asyncio.sleep(started_at + 10 - get_time())
         delay_s = publisher.get_max_acknowledgement_delay_s(started_at)

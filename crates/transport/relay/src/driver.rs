@@ -356,9 +356,21 @@ impl Driver {
             self.get_connection(id, request.priority, request.key.track),
             self.channels.clone(),
         );
+        let link = (self.links.get(&id)).filter(|_| request.priority != Priority::Live);
+        let find_bulk_connection = link.map(Link::watch_bulk_connection);
         let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
-            let mut rest = (attempt, request);
-            if let Err(error) = forward_parts(connection, &mut rest, &channels).await {
+            let (mut rest, started_at) = ((attempt, request), read_clock());
+            let mut result = forward_parts(connection.as_ref(), &mut rest, &channels).await;
+            // The engine would try other upstreams, whose idle connections may be silent too.
+            if result == Err(None)
+                && let Some(replacement) = find_bulk_connection.and_then(|find| find())
+                && connection.is_some_and(|connection| !connection.is_same_as(&replacement))
+            {
+                let elapsed_ms = (read_clock() - started_at).as_millis() as u32;
+                rest.1.timeout_ms = rest.1.timeout_ms.map(|ms| ms.saturating_sub(elapsed_ms));
+                result = forward_parts(Some(&replacement), &mut rest, &channels).await;
+            }
+            if let Err(error) = result {
                 for index in 0..rest.1.part_count {
                     let input = Input::FetchFailed(rest.0.skip_parts(index), error);
                     channels.queue_input((input, None), request.priority);
@@ -371,10 +383,10 @@ impl Driver {
     }
 }
 
-/// Advances `attempt` and `request` past each complete part. The error is `None` for a reset or a
+/// Advances `attempt` and `request` past each forwarded byte. The error is `None` for a reset or a
 /// lost connection.
 async fn forward_parts(
-    connection: Option<Connection>,
+    connection: Option<&Connection>,
     (attempt, request): &mut (AttemptId, FetchRequest),
     channels: &Channels,
 ) -> Result<(), Option<FetchError>> {
@@ -395,13 +407,14 @@ async fn forward_parts(
                 }
                 let bytes = chunk.split_to(missing_bytes.min(chunk.len()));
                 missing_bytes -= bytes.len();
+                (request.offset, request.timeout_ms) = (request.offset + bytes.len() as u32, None);
                 let input = Input::ChunkReceived(*attempt, header, bytes);
                 channels.forward_input(input, request.priority).await;
             }
             *attempt = attempt.skip_parts(1);
             request.key.index += 1;
             request.part_count -= 1;
-            (request.offset, request.timeout_ms) = (0, None);
+            request.offset = 0;
         }
     }
     Ok(())

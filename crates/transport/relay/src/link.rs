@@ -182,6 +182,12 @@ impl Link {
         self.live_byte_count.swap(0, Ordering::Relaxed)
     }
 
+    /// Returns a function that finds the current connection for rewinds.
+    pub(crate) fn watch_bulk_connection(&self) -> impl Fn() -> Option<Connection> + use<> {
+        let media = self.media.clone();
+        move || Some(media.borrow().as_ref()?.bulk.clone())
+    }
+
     pub(crate) fn get_connection(&self, priority: Priority, track: TrackId) -> Option<Connection> {
         let media = self.media.borrow();
         let MediaConnections { live, bulk } = media.as_ref()?;
@@ -459,12 +465,18 @@ impl LinkTask {
         progress: watch::Receiver<Progress>,
         control: &Connection,
     ) -> OpenConnection {
-        // A new connection overtakes one whose rewinds only wait for the upstream's CPU.
-        let threshold = match purpose {
-            Purpose::Bulk => Progress::Silent,
-            Purpose::Control | Purpose::Live(_) => Progress::Overdue,
+        let dial = || async {
+            // A new connection would overtake one whose rewinds only wait for the upstream's CPU.
+            if purpose == Purpose::Bulk {
+                let mut progress = progress.clone();
+                tokio::select! {
+                    biased;
+                    _ = progress.wait_for(|progress| *progress == Progress::Silent) => {}
+                    Ok(()) = control.wait_for_rewind_turn() => {}
+                }
+            }
+            (self.retry_dial(|_| self.dial_replacement(purpose, Protocol::Tcp, control))).await
         };
-        let dial = || self.retry_dial(|_| self.dial_replacement(purpose, Protocol::Tcp, control));
         let mut silences = progress.clone();
         let report_silences = async {
             for is_silent in [true, false].into_iter().cycle() {
@@ -479,7 +491,7 @@ impl LinkTask {
         tokio::select! {
             biased;
             replacement = report_silences => replacement,
-            replacement = dial_until_recovery(progress, threshold, dial) => replacement,
+            replacement = dial_until_recovery(progress.clone(), dial) => replacement,
         }
     }
 
@@ -497,7 +509,7 @@ impl LinkTask {
             };
             self.retry_dial(dial_connections).await
         };
-        dial_until_recovery(control.watch_progress(), Progress::Overdue, dial).await
+        dial_until_recovery(control.watch_progress(), dial).await
     }
 
     fn report_media_silence(&self) {
@@ -613,17 +625,18 @@ impl LinkTask {
     }
 }
 
-/// Runs `dial` whenever `progress` has reached `threshold`, until one run ends before `progress` recovers.
+/// Runs `dial` whenever `progress` is overdue, until one run ends before `progress` recovers.
 async fn dial_until_recovery<F: Future>(
     mut progress: watch::Receiver<Progress>,
-    threshold: Progress,
     dial: impl Fn() -> F,
 ) -> F::Output {
     loop {
-        let _ = progress.wait_for(|progress| *progress >= threshold).await;
+        let _ = progress
+            .wait_for(|progress| *progress >= Progress::Overdue)
+            .await;
         tokio::select! {
             biased;
-            Ok(_) = progress.wait_for(|progress| *progress < threshold) => {}
+            Ok(_) = progress.wait_for(|progress| *progress < Progress::Overdue) => {}
             replacement = dial() => return replacement,
         }
     }

@@ -99,6 +99,41 @@ async fn silent_connections_to_the_only_upstream_delay_a_live_part_by_less_than_
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewind_resumes_in_time_when_its_connection_to_every_upstream_is_silent() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        for received_count in [0, 2] {
+            let (upstreams, key) = create_replicas::<2>(100);
+            let mut options = build_relay_options(role, &upstreams);
+            let (connectors, switches): (Vec<_>, Vec<_>) = (upstreams.iter())
+                .map(|upstream| build_switched_options(role, upstream, usize::MAX))
+                .map(|(options, switches)| ((options.connector, options.upstreams), switches))
+                .unzip();
+            let specs = options.upstreams.clone();
+            options.connector = Arc::new(move |name| {
+                let index = specs.iter().position(|spec| spec.name == name).unwrap();
+                (connectors[index].0)(connectors[index].1[0].name.clone())
+            });
+            let relay = start_relay(options).await;
+            sleep(Duration::from_secs(1)).await;
+            let script = upstreams[0].script_fetch(key);
+            script.send_chunk("pa".into());
+            if received_count == 0 {
+                script.send_chunk("rt".into());
+            } else {
+                drop(relay.get_part(key, Priority::Rewind));
+                sleep(Duration::from_millis(1)).await;
+            }
+            switches.iter().for_each(|list| list.lock()[2].cancel());
+            let fill = relay.get_part(key, Priority::Rewind);
+            assert_eq!(fill.count_bytes(), received_count);
+            sleep(Duration::from_millis(550)).await;
+            assert_eq!(fill.get_result(), Some(Ok("part".into())), "{role:?}");
+            assert_eq!(upstreams[1].count_fetches(key), 0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn live_parts_leave_a_slow_quic_path_and_return_to_it_ever_more_rarely() {
     for role in [RelayRole::Edge, RelayRole::Shield] {
         let ([upstream], _) = create_replicas(1);

@@ -137,6 +137,18 @@ impl Connection {
         self.monitor.progress.subscribe()
     }
 
+    /// Whether `other` is a clone of this connection.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.monitor, &other.monitor)
+    }
+
+    /// Waits until the server could have written to this caller's connection for rewinds. A server with
+    /// protocol version 3 refuses the request.
+    pub async fn wait_for_rewind_turn(&self) -> Result<(), WireError> {
+        let response = self.post_body("/v1/rewind-turn", Bytes::new()).await?;
+        check_status(response.await?).await.map(drop)
+    }
+
     /// Waits until the next response reports that this connection loses packets, and that it accepts QUIC.
     pub async fn wait_for_loss_report(&self) {
         self.loss_reports.notified().await;

@@ -90,6 +90,7 @@ impl<S: Source> Session<S> {
                 .await
                 .unwrap_or(Ok(())),
             "/v1/history" => self.serve_history(body, responder, version).await,
+            "/v1/rewind-turn" => self.serve_rewind_turn(responder, version).await,
             _ => match fetch {
                 Some(request) => self.serve_fetch(request, responder, version).await,
                 None => send_refusal(
@@ -243,6 +244,22 @@ impl<S: Source> Session<S> {
             held_us,
             load_update: None,
         }
+    }
+
+    /// Answers after the waits that a connection for rewinds has: for a pause, and for the CPU.
+    async fn serve_rewind_turn(
+        &self,
+        mut responder: Responder,
+        version: u16,
+    ) -> Result<(), WireError> {
+        if self.caller.rewind_pause.is_active() {
+            self.caller.rewind_pause.wait_for_turn().await;
+        }
+        if let Some(runtime) = self.server.source.get_rewind_runtime() {
+            let _ = runtime.spawn(async {}).await;
+        }
+        responder.send_response(begin_response(version).body(())?, true)?;
+        Ok(())
     }
 
     async fn serve_history(

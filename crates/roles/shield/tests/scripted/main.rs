@@ -130,6 +130,26 @@ async fn body_whose_origin_stalls_is_reset_in_time_and_can_be_resumed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewind_turn_is_answered_only_while_the_runtime_for_rewinds_runs() {
+    let fixture = Fixture::start(1, 1, None).await;
+    let stopped_runtime = tokio::runtime::Builder::new_current_thread()
+        .build()
+        .unwrap();
+    for (runtime, is_answered) in [
+        (tokio::runtime::Handle::current(), true),
+        (stopped_runtime.handle().clone(), false),
+    ] {
+        let shield = livetier_shield::Shield::new(fixture.relay.clone(), None, Some(runtime));
+        let server = livetier_wire::Server::new(shield, Default::default());
+        let transport = connect_in_memory(&server, CallerRole::Edge, Default::default());
+        let connection = open_connection(transport).await;
+        let turn = timeout(PROMISED_DELAY, connection.wait_for_rewind_turn()).await;
+        assert_eq!(turn.map(Result::unwrap).is_ok(), is_answered);
+    }
+    stopped_runtime.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
 async fn cut_body_resumes_from_its_offset_on_another_origin() {
     let fixture = Fixture::start(2, PART_LENGTH, None).await;
     let script = fixture.origins[0].script_fetch(fixture.key);
