@@ -84,6 +84,20 @@ impl StreamListing {
         Span::From((live_msn - live_msn % START_INTERVAL).max(loaded_msn))
     }
 
+    /// Returns the span for `track` of a new viewer of `span`. A track that trails far behind the others
+    /// keeps the start that its playlist has now, which would otherwise pass the viewer when it catches up.
+    pub(crate) fn select_track_span(&self, track: TrackId, span: Span) -> Span {
+        let boundaries = self.get_boundaries(track);
+        let may_continue =
+            self.tracks[usize::from(track)].has_begun() && !self.has_track_ended(track);
+        match span {
+            Span::From(msn) if may_continue && msn > boundaries.unskippable_msn => {
+                Span::From(msn.min(boundaries.max_first_msn))
+            }
+            _ => span,
+        }
+    }
+
     /// Returns `None` while the track has had no segment, or while the history that the playlist
     /// spans is still loading.
     #[inline]

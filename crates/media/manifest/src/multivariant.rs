@@ -58,6 +58,8 @@ pub(crate) fn format_playlist_uri(
     track: &TrackDefinition,
     span: Span,
 ) -> String {
+    let id = stream.definition.find_track(&track.name);
+    let span = id.map_or(span, |id| stream.select_track_span(id, span));
     format!(
         "{base_url}{}/{}/{}",
         stream.epoch,

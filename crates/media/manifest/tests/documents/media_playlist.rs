@@ -1,5 +1,7 @@
 use jiff::{SignedDuration, Timestamp};
-use livetier_manifest::{Encoding, PlaylistRequest, Span, StreamListing};
+use livetier_manifest::{
+    Delivery, Encoding, PlaylistRequest, Span, StreamListing, render_multivariant_playlist,
+};
 use livetier_timeline::{InitId, Position, TrackId};
 use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -63,6 +65,31 @@ fn playlist_starts_at_its_segment_until_that_leaves_the_window() {
             "{text}"
         );
         assert!(text.contains("URI=\"../a0/live-256.m3u8\""), "{text}");
+    }
+}
+
+#[test]
+fn playlist_of_a_trailing_track_keeps_its_start_when_the_track_catches_up() {
+    // The audio ends before or just after the start of the video's playlist.
+    for segment_count in [152, 158] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        fixture.publish_segments(&["v0", "a0"], segment_count);
+        fixture.publish_parts("v0", 80);
+        let listing = fixture.extend_listing(0);
+        let delivery = Delivery::Direct {
+            base_url: String::new(),
+        };
+        let text = render_multivariant_playlist(&listing, listing.select_live_span(), &delivery);
+        assert!(text.contains("/v0/live-256.m3u8"), "{text}");
+        let start_msn = 100 + segment_count as u64 - 15;
+        assert!(
+            text.contains(&format!("/a0/live-{start_msn}.m3u8")),
+            "{text}"
+        );
+        fixture.publish_parts("a0", 80);
+        let request = create_request(Span::From(start_msn), false);
+        let extent = fixture.extend_listing(0).find_extent(TrackId(1), request);
+        assert_eq!(extent.unwrap().first_msn, start_msn);
     }
 }
 
