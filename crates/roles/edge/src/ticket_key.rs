@@ -60,11 +60,20 @@ pub fn advance_ticket_keys(config: &Config) -> Result<()> {
 }
 
 /// Keeps a file that was current an hour ago, so that two consecutive calls give the same file.
+/// Replaces one that a wrong clock has advanced beyond `now`, because a secret cannot go back.
 fn advance_file(path: &Path, now: SystemTime) -> Result<()> {
     let (stored, ticketer) = (
         parse_secret(&read_text_file(path)?)?,
         SharedTicketer::default(),
     );
+    let hour = to_hour(now)?;
+    if stored.hour > hour {
+        let seed: [u8; 32] = rand::random();
+        return write_secret(
+            path,
+            &TicketSecret::from_seed(hour.saturating_sub(1), &seed),
+        );
+    }
     if ticketer.rotate_keys(stored.clone(), now - Duration::from_secs(3600)) == stored {
         return Ok(());
     }
@@ -76,18 +85,26 @@ fn rotate_file(path: &Path, ticketer: &SharedTicketer, now: SystemTime) -> Resul
     let stored = parse_secret(&read_text_file(path)?)?;
     let secret = ticketer.rotate_keys(stored.clone(), now);
     if secret != stored {
-        let encoded = BASE64_STANDARD.encode(secret.bytes);
-        let text = format!("{FORMAT_VERSION} {} {encoded}\n", secret.hour);
-        replace_file(path, &[text.as_bytes()], Durability::Synced)
-            .context("its directory must be writable")?;
+        write_secret(path, &secret)?;
     }
-    let hour = now.duration_since(SystemTime::UNIX_EPOCH)?.as_secs() / 3600;
+    let hour = to_hour(now)?;
     ensure!(
         secret.hour <= hour,
-        "it begins in {} hours, so no session resumes; correct the clock, or distribute the file again",
+        "it begins in {} hours, so no session resumes; correct the clock, or run `livetier init` and distribute the file again",
         secret.hour - hour
     );
     Ok(())
+}
+
+fn to_hour(time: SystemTime) -> Result<u64> {
+    Ok(time.duration_since(SystemTime::UNIX_EPOCH)?.as_secs() / 3600)
+}
+
+fn write_secret(path: &Path, secret: &TicketSecret) -> Result<()> {
+    let encoded = BASE64_STANDARD.encode(secret.bytes);
+    let text = format!("{FORMAT_VERSION} {} {encoded}\n", secret.hour);
+    replace_file(path, &[text.as_bytes()], Durability::Synced)
+        .context("its directory must be writable")
 }
 
 fn parse_secret(text: &str) -> Result<TicketSecret> {
@@ -110,6 +127,20 @@ fn parse_secret(text: &str) -> Result<TicketSecret> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn key_that_a_wrong_clock_has_advanced_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a.ticket.key");
+        std::fs::write(&path, "00112233445566778899aabbccddeeff").unwrap();
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs((SEED_HOUR + 100) * 3600);
+        advance_file(&path, now + Duration::from_secs(72 * 3600)).unwrap();
+        advance_file(&path, now).unwrap();
+        let replaced = read_text_file(&path).unwrap();
+        advance_file(&path, now).unwrap();
+        rotate_file(&path, &SharedTicketer::default(), now).unwrap();
+        assert_eq!(read_text_file(&path).unwrap(), replaced);
+    }
 
     #[test]
     fn generated_seed_is_erased_and_every_rotation_schedule_gives_the_same_file() {
