@@ -3,15 +3,16 @@
 Promise: the command exits with 2 and leaves a playable archive if the stream has lost parts.
 Trigger: the bytes of one part are corrupt on all three origins, as a recovery leaves them absent. The stream has ended.
 Expected: within 60 s the command has finished, or has exited with an error that names the segment.
+kind=recovery: two origins are lost, one is replaced, and a recovery is forced. The third stays down.
 --control: no part is corrupt.
 """
 
 import asyncio
 
 from support.client import require_success
-from support.cluster import Cluster
+from support.cluster import Cluster, run_command
 from support.deployment import CONFIG_ARGUMENTS
-from support.environment import BINARY, IS_CONTROL, log_event, wait_until
+from support.environment import BINARY, IS_CONTROL, get_option, log_event, require_condition, wait_until
 from support.runner import run_case
 from support.writers import PartWriter
 
@@ -30,9 +31,17 @@ async def run_scenario(cluster) -> None:
                 with open(path, "r+b") as file:
                     file.seek(offset)
                     file.write(bytes(16))
-    for name in cluster.origins:
+    is_recovery = get_option("kind", "") == "recovery"
+    running = cluster.origins[:2] if is_recovery else cluster.origins
+    if is_recovery:
+        cluster.wipe_disk(running[1])
+    for name in running:
         cluster.start_node(name)
-    await cluster.wait_until_ready(cluster.origins, 10)
+    if is_recovery:
+        await asyncio.sleep(3)
+        status, output = await run_command(cluster, "recover", "--accept-data-loss")
+        require_condition(status == 0, output)
+    await cluster.wait_until_ready(running, 10)
     process = cluster.start_process("archive", [BINARY, "archive", "final", "--output", "archive", *CONFIG_ARGUMENTS])
     await wait_until(lambda: process.poll() is not None, 60)
     names = sorted(path.name for path in (cluster.directory / "archive").rglob("*.*"))

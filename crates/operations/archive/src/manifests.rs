@@ -7,7 +7,7 @@ use livetier_manifest::{
     Clip, ClipEnd, DashOptions, Delivery, Document, DurationRequest, Encoding, PlaylistRequest,
     Span, StreamListing, TrackListing, render_dash_manifest, render_multivariant_playlist,
 };
-use livetier_timeline::{Excerpt, Stream, Track, TrackKind};
+use livetier_timeline::{Excerpt, Stream, Track, TrackId, TrackKind};
 
 pub(crate) const MULTIVARIANT_PATH: &str = "master.m3u8";
 pub(crate) const DASH_PATH: &str = "manifest.mpd";
@@ -38,12 +38,13 @@ pub(crate) fn render_manifests(archived: &Excerpt) -> Vec<Manifest> {
             base_url: String::new(),
         },
     );
-    let request = PlaylistRequest {
-        span,
-        skip_end_msn: 0,
-        next_position: None,
-    };
     let render_playlist = |id| {
+        let end = find_playlist_end(&stream, id, clip.first_msn);
+        let request = PlaylistRequest {
+            span: Span::Clip(Clip { end, ..clip }),
+            skip_end_msn: 0,
+            next_position: None,
+        };
         let playlist = listing.get_playlist(listing.find_extent(id, request)?);
         let track_name = &stream.definition.tracks[usize::from(id)].name;
         let path = format!(
@@ -89,6 +90,19 @@ fn find_first_video_msn(stream: &Stream) -> Option<u64> {
         .min()
 }
 
+/// hls.js and Shaka freeze in a playlist that ends with gaps, and never report its end. So those are
+/// left out, unless another track of that kind has media there, to which a player can switch.
+fn find_playlist_end(stream: &Stream, id: TrackId, first_msn: u64) -> ClipEnd {
+    let kind = stream.definition.tracks[usize::from(id)].kind;
+    let tracks = stream.definition.tracks.iter().zip(&stream.tracks);
+    (tracks.filter(|(definition, _)| definition.kind == kind && kind != TrackKind::Text))
+        .filter_map(|(_, track)| track.segments().iter().rfind(|segment| !segment.is_gap()))
+        .map(|segment| segment.header.msn)
+        .max()
+        .filter(|&last_msn| last_msn >= first_msn)
+        .map_or(ClipEnd::Open, |last_msn| ClipEnd::Msn(last_msn + 1))
+}
+
 impl Manifest {
     fn new(path: String, content_type: &'static str, document: &Document) -> Self {
         let bytes = document.to_chunks(Encoding::Identity).concat().into();
@@ -117,7 +131,7 @@ mod tests {
         }
         let state = upstream.copy_state();
         let archived = (state.timeline().find_stream("final").unwrap()).copy_excerpt(None, 64);
-        let lost_segments = [1, 2].map(|msn| (livetier_timeline::TrackId(0), msn));
+        let lost_segments = [1, 2].map(|msn| (TrackId(0), msn));
         let manifests =
             render_manifests(&archived.clone().replace_with_gaps(&lost_segments.into()));
         let [playlist, mpd] = [0, 1].map(|index| str::from_utf8(&manifests[index].bytes).unwrap());
@@ -134,6 +148,25 @@ mod tests {
             if first.starts_with('0') && !first.contains(" r=") && second.starts_with('3')),
             "{mpd}"
         );
+    }
+
+    #[test]
+    fn playlist_ends_with_a_gap_only_if_another_rendition_continues() {
+        let upstream = ScriptedUpstream::new();
+        upstream.create_stream("final", build_definition(2));
+        for track in ["v0", "v1"].repeat(30) {
+            upstream.publish_next_part("final", track, "part".into());
+        }
+        let state = upstream.copy_state();
+        let archived = (state.timeline().find_stream("final").unwrap()).copy_excerpt(None, 64);
+        let lost_segments = [(0, 3), (0, 4), (1, 4)].map(|(id, msn)| (TrackId(id), msn));
+        let manifests = render_manifests(&archived.replace_with_gaps(&lost_segments.into()));
+        for (manifest, gap_count) in manifests.iter().zip([1, 0]) {
+            let playlist = str::from_utf8(&manifest.bytes).unwrap();
+            let tags = ["#EXT-X-GAP", "#EXTINF", "#EXT-X-ENDLIST"];
+            let counts = tags.map(|tag| playlist.matches(tag).count());
+            assert_eq!(counts, [gap_count, 4, 1], "{playlist}");
+        }
     }
 
     #[test]
