@@ -29,7 +29,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RISKS: &str = "\
 The cluster continues from the origins that answer now. The risks:
 - Parts that were acknowledged while only the lost disks held them are lost.
-- So are such deletions, ends, longer windows, `steer` and `drain` commands. Repeat them afterwards.
+- So are such deletions, ends, longer windows, `steer` and `drain` commands. Repeat them afterwards,
+  but do not delete a live stream whose name an encoder has reused: it has that encoder's media too.
 - If parts are known to be lost, each live stream gets new URLs, and its players must load it again.
 - An origin that does not answer now discards the lost records when it returns.
 - With --keep, each origin whose history has diverged from the kept one discards its own.";

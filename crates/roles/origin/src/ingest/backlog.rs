@@ -83,8 +83,8 @@ fn find_backlog(
 
 fn describe_silence(gateway: &str) -> IngestError {
     IngestError::Backlog(format!(
-        "{gateway} may have spooled media and does not report; once that gateway is stopped, \
-         add ?force=true to end the stream without that media"
+        "{gateway} may have spooled media and does not report; if that gateway is stopped or \
+         has lost its spool, add ?force=true to end the stream without that media"
     ))
 }
 
