@@ -13,6 +13,7 @@ was 2 s early, and that a standby's events were listed for media that was never 
 | A cue from after a step back counted as long past while the stream was still on the old side. | A passed cue of a named run waits until later media of the same source has arrived, or for 30 s if it precedes that source. |
 | Uploads that overtook each other hid a step back. | The feed's progress goes by arrival. |
 | Text waited for the video of a run without video, so a locked switch dropped its cues. | The switch completes the text. |
+| An end left the text at an open video segment that the audio had passed. | It closes that segment and continues. |
 | A late cue pushed a punctual one beyond the run's last part. | In the newest part the two overlap. |
 
 **The checker was wrong in three ways,** all with two tracks or two locked runs at one time. It now accepts an event's date from any track of its run that has that instant, and a cue that lasts
@@ -23,9 +24,9 @@ It is stricter in one way: the stream is ended, so the last segment's cues count
 
 **Tests.** `cues_and_events_appear_once_on_their_runs`, which is no longer ignored, the seeds of `event_awaits_the_period_of_its_media`, `cue_after_a_step_back_awaits_its_media` and
 `cues_of_a_run_without_video_precede_a_locked_switch`, and the sequencer's `event_beside_a_step_back_has_the_date_of_its_own_side`,
-`standby_lists_no_event_for_media_that_another_run_has_published` and `cue_without_a_segment_number_follows_a_step_back`.
+`standby_lists_no_event_for_media_that_another_run_has_published` and `cue_without_a_segment_number_follows_a_step_back`. `event_after_step_back_has_earlier_date.py` shows the step on real processes.
 
 **Cost.** An event that is sent ahead of its media is listed only with that, up to two target durations later. One that is over 0.5 s late is listed about 0.5 s later still.
 Events that wait count towards the stream's limit. All of this applies from rule version 4 on.
 
-**Open.** A backlog of late cues can delay a punctual one beyond the end of its run (seed 6,000,018,960).
+**Open.** A backlog of late cues can delay a punctual one beyond the end of its run (seed 6,000,018,960). An event is misdated if a gateway has put both sides of a step back into one source, and continues in another (6,000,036,026).

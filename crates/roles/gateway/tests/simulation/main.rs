@@ -247,6 +247,37 @@ fn standby_whose_start_has_expired_is_no_restart() {
 }
 
 #[test]
+fn runs_with_two_names_that_begin_together_are_no_copies() {
+    assert_named_seeds_pass(&[6_000_034_637]);
+}
+
+#[test]
+fn backlog_of_a_locked_run_is_not_replayed_after_its_restart() {
+    assert_named_seeds_pass(&[130_003_687]);
+}
+
+#[test]
+fn gateway_that_joins_fragments_is_not_taken_for_cut_off() {
+    assert_named_seeds_pass(&[5_400_009_905]);
+}
+
+#[test]
+fn handover_needs_only_one_key_frame_of_a_locked_standby() {
+    assert_named_seeds_pass(&[
+        3_400_014_119,
+        5_300_003_415,
+        5_500_011_979,
+        5_500_021_285,
+        6_000_025_320,
+    ]);
+}
+
+#[test]
+fn cues_beside_video_that_trails_the_audio_are_published() {
+    assert_named_seeds_pass(&[6_000_035_685, 6_000_042_024]);
+}
+
+#[test]
 fn event_after_a_jump_has_the_date_of_its_media() {
     assert_named_seeds_pass(&[6_000_000_423, 6_000_000_949, 6_000_000_970, 6_000_001_008]);
 }
@@ -308,19 +339,17 @@ fn log_keeps_the_sources_of_a_run_in_order_under_any_planner() {
 }
 
 #[test]
-#[ignore = "these seeds repeat or skip media, leave it unpublished, or resume late: see G78 and G84 in docs/known-issues.md"]
+#[ignore = "these seeds repeat or skip media, leave it unpublished, or resume late: see G78, G84 and G85 in docs/known-issues.md"]
 fn known_failures_with_run_names_pass() {
     assert_named_seeds_pass(&[
         7_008_599,
         98_000_019,
-        130_003_687,
         130_009_647,
         130_010_857,
         1_100_000_722,
         2_000_003_538,
         2_000_004_025,
         2_100_012_415,
-        3_400_014_119,
         4_000_001_696,
         4_000_003_269,
         4_000_013_945,
@@ -341,7 +370,6 @@ fn known_failures_with_run_names_pass() {
         5_200_013_565,
         5_200_015_241,
         5_300_003_189,
-        5_300_003_415,
         5_300_007_277,
         5_300_008_947,
         5_300_016_588,
@@ -353,19 +381,26 @@ fn known_failures_with_run_names_pass() {
         5_400_005_180,
         5_400_005_527,
         5_400_009_417,
-        5_400_009_905,
         5_400_019_161,
         5_400_028_680,
         5_500_005_403,
         5_500_006_320,
-        5_500_011_979,
         5_500_015_224,
         5_500_016_864,
         5_500_020_052,
         5_500_020_100,
-        5_500_021_285,
         5_500_023_058,
+        6_000_003_122,
+        6_000_005_525,
+        6_000_008_498,
+        6_000_012_261,
         6_000_018_960,
+        6_000_019_733,
+        6_000_024_424,
+        6_000_035_602,
+        6_000_036_026,
+        6_000_040_025,
+        6_000_043_275,
     ]);
 }
 

@@ -117,7 +117,7 @@ impl Follower<'_, '_> {
             stream.definition.part_target_us() as i64,
         );
         if remaining_us <= 0 {
-            return reference.closed.then_some(Step::Close);
+            return (reference.closed || self.completes_track()).then_some(Step::Close);
         }
         // The parts of the renditions end at slightly different times.
         let fills_part = |segment: &Segment, duration_us: i64| {

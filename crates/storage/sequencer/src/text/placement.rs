@@ -231,8 +231,10 @@ impl Placement {
             });
             let keeps_times = match is_published {
                 true => {
-                    (!is_dated && cue.start_us < published_us.start)
-                        || (cue.start_us < oldest_us && cue.end_us > start_us)
+                    let is_earlier = cue.start_us < published_us.start
+                        && (cue.end_us > start_us
+                            || cue.start_us.midpoint(cue.end_us) < published_us.start);
+                    (!is_dated && is_earlier) || (cue.start_us < oldest_us && cue.end_us > start_us)
                 }
                 false => cue.start_us.midpoint(cue.end_us) >= start_us,
             };

@@ -227,3 +227,13 @@ fn backlog_moves_no_date() {
         assert!(!fixture.describe_track("v0").contains('|'), "{drain_us}");
     }
 }
+
+#[test]
+#[ignore = "the discontinuity comes a segment late: see LE15 in docs/known-issues.md"]
+fn unannounced_section_beside_leading_audio_begins_its_period() {
+    let encoder = create_encoder("A", "g1", 0..16_000).edit_tracks("v", |track| {
+        (track.delay_us, track.section_change_us) = (400_000, 10 * SECOND)
+    });
+    let description = run_encoders(&[encoder], 17).describe_track("v0");
+    assert!(description.contains("| A100-120"), "{description}");
+}

@@ -95,7 +95,7 @@ fn has_same_samples(source: &Source, other: &Source) -> bool {
         && results.all(|is_same| is_same)
 }
 
-/// Whether two gateways saw the runs begin together, with one section, overlapping times and no different
+/// Whether two gateways saw the runs begin together, without two names, with one section, overlapping times and no different
 /// sample. Two copies need not have a part that ends with the same sample.
 fn is_twin(source: &Source, other: &Source) -> bool {
     let has_common_time = |(name, recording): (&String, &Recording)| {
@@ -106,7 +106,9 @@ fn is_twin(source: &Source, other: &Source) -> bool {
             && first.start_us.max(first_copy.start_us) < last.end_us.min(last_copy.end_us))
         .then_some(())
     };
+    let names = source.run.as_ref().zip(other.run.as_ref());
     source.gateways.is_disjoint(&other.gateways)
+        && names.is_none_or(|(name, other_name)| name == other_name)
         && source.started_at_us.abs_diff(other.started_at_us) <= MAX_TWIN_DISTANCE_US
         && source.tracks.iter().find_map(has_common_time).is_some()
         && compare_samples(source, other).all(|is_same| is_same)

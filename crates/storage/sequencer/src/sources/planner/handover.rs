@@ -46,7 +46,9 @@ impl Planner<'_> {
         let stored_us = stored_us.last();
         let key_frame_us = stored_us.or_else(|| {
             let latest_us = video.iter_key_frames_us().next()?;
-            let interval_us = better.measure_key_frame_intervals().into_iter().max()?;
+            let limits = StreamLimits::from(&*self.stream.definition);
+            let interval_us = (better.measure_key_frame_intervals().into_iter().max())
+                .unwrap_or(limits.segment_duration_us.into());
             let count = (from_us - latest_us + interval_us - 1) / interval_us;
             (self.is_key_frame_near(better, self.inputs.max_segment_us))
                 .then_some(latest_us + count * interval_us)

@@ -293,7 +293,8 @@ impl<'a> Planner<'a> {
         let is_superseded = self.get_previous_source().is_some_and(|previous| {
             !previous.gateways.is_disjoint(&source.gateways)
                 && previous.started_at_us > source.started_at_us
-                && previous.is_restart_of(source)
+                && (previous.is_restart_of(source)
+                    || source.precedes_on_epoch_timeline(previous, self.inputs.max_segment_us))
         });
         let has_stepped_back = (self.recent_sources.values())
             .any(|later| !later.is_unpublished() && source.has_stepped_back_to(later));

@@ -169,6 +169,10 @@ impl<'a> Planner<'a> {
             && (inputs.has_reporting_gateway(selected) || !inputs.has_reporting_gateway(successor));
         let append_timeout_us = match is_forwarded_together {
             true => STUCK_BACKLOG_US,
+            // A gateway joins fragments up to the part target before it appends them.
+            false if inputs.has_reporting_gateway(selected) => timeout_us.max(
+                self.stream.definition.part_target_us() as i64 + successor.get_takeover_delay_us(),
+            ),
             false => timeout_us,
         };
         let is_slow = inputs.get_watermark_us(successor) - inputs.get_watermark_us(selected)

@@ -334,6 +334,21 @@ impl Source {
         own_us - other_us > limit_us && !is_clock_step
     }
 
+    /// Whether all media of this run precedes that of `later` by timestamps from the Unix epoch, and the
+    /// starts of both show that their clocks agree within `tolerance_us`.
+    pub(super) fn precedes_on_epoch_timeline(&self, later: &Self, tolerance_us: i64) -> bool {
+        let [own_us, later_us] = [self, later].map(|source| {
+            let (_, recording) = source.find_leading_track()?;
+            let (first, last) = recording.parts.front().zip(recording.parts.back())?;
+            Some(first.start_us..last.end_us).filter(|_| first.start_us >= MIN_EPOCH_TIME_US)
+        });
+        own_us.zip(later_us).is_some_and(|(own_us, later_us)| {
+            let elapsed_us = later.started_at_us - self.started_at_us;
+            own_us.end <= later_us.start
+                && (later_us.start - own_us.start - elapsed_us).abs() <= tolerance_us
+        })
+    }
+
     /// Whether this run may have begun after `previous` had produced its last sample, as at a restart.
     /// Any request of either run can be late, so only steady arrivals prove an overlap.
     pub(super) fn is_restart_of(&self, previous: &Source) -> bool {

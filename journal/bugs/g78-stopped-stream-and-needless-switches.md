@@ -1,0 +1,21 @@
+# G78, G84: a stopped stream, needless switches, a late handover and a replayed backlog
+
+**Found by** the ingest simulation with run names. A model classified its failing seeds by cause.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 6,000,034,637 | Nothing was published for as long as a dead run's timestamps had jumped, 600 s, beside a healthy standby. | Two runs that began within 0.1 s on two gateways counted as copies of one, although they had different names. | Runs with two names are copies only if they share a sample. |
+| 5,400,009,905 | The stream switched between two healthy encoders every 6 s. | After the part target had risen, the gateway joined two fragments, and so appended less often than the planner's timeout. | While the gateway reports, that timeout covers the part target. |
+| 3,400,014,119 and three others | A locked standby with more tracks took over a segment late. | Its next key frame was predicted only from two earlier ones. | The stream's segment duration stands in for the interval. |
+| 130,003,687 | A locked run's late backlog of 4 s was published after its successor's media. | Two late requests had the same delay by chance, which looked like a wrong clock. | A run whose start shows a right clock, and all of whose media precedes its successor's, is superseded. |
+
+**Tests.** Each row has its seeds in a test of the gateway's simulation.
+
+**Checker.** If two final runs had no track in common, property 6 required nothing. It now requires all tracks of one of them.
+
+**Open.** `known_failures_with_run_names_pass` has the other seeds. The largest groups:
+
+- A restart counts as a standby, and loses its first segments, because its predecessor's last requests were late or its timestamps jumped.
+- A gateway crashes while it holds an unconfirmed fragment from after a jump.
+- A handover between encoders that upload whole segments on different grids pauses for up to two segments. The log cannot publish a source only up to the other's key frame.
+- A discontinuity comes a segment late, because the next segment is the rest of a split one and has no key frame.
