@@ -1,4 +1,4 @@
-# G78, G84: a stopped stream, needless switches, a late handover and a replayed backlog
+# G78, G84: a stopped stream, needless switches and a replayed backlog
 
 **Found by** the ingest simulation with run names. A model classified its failing seeds by cause.
 
@@ -6,10 +6,12 @@
 |---|---|---|---|
 | 6,000,034,637 | Nothing was published for as long as a dead run's timestamps had jumped, 600 s, beside a healthy standby. | Two runs that began within 0.1 s on two gateways counted as copies of one, although they had different names. | Runs with two names are copies only if they share a sample. |
 | 5,400,009,905 | The stream switched between two healthy encoders every 6 s. | After the part target had risen, the gateway joined two fragments, and so appended less often than the planner's timeout. | While the gateway reports, that timeout covers the part target. |
-| 3,400,014,119 and three others | A locked standby with more tracks took over a segment late. | Its next key frame was predicted only from two earlier ones. | The stream's segment duration stands in for the interval. |
 | 130,003,687 | A locked run's late backlog of 4 s was published after its successor's media. | Two late requests had the same delay by chance, which looked like a wrong clock. | A run whose start shows a right clock, and all of whose media precedes its successor's, is superseded. |
 
 **Tests.** Each row has its seeds in a test of the gateway's simulation.
+
+**Undone.** Predicting a locked standby's next key frame from its first one and the stream's segment duration made four late handovers pass. But a standby with rare key frames
+then paused a healthy stream, which `standby_with_more_tracks_and_rare_key_frames_stops_nothing` forbids.
 
 **Checker.** If two final runs had no track in common, property 6 required nothing. It now requires all tracks of one of them.
 

@@ -29,4 +29,4 @@ It is stricter in one way: the stream is ended, so the last segment's cues count
 **Cost.** An event that is sent ahead of its media is listed only with that, up to two target durations later. One that is over 0.5 s late is listed about 0.5 s later still.
 Events that wait count towards the stream's limit. All of this applies from rule version 4 on.
 
-**Open.** A backlog of late cues can delay a punctual one beyond the end of its run (seed 6,000,018,960). An event is misdated if a gateway has put both sides of a step back into one source, and continues in another (6,000,036,026).
+**Open.** A backlog of late cues can delay a punctual one beyond the end of its run (seeds 6,000,018,960 and 6,000,050,099). An event is misdated if a gateway has put both sides of a step back into one source, and continues in another (6,000,036,026).
