@@ -29,6 +29,9 @@ A part is over 1.2 s late in 2, against 12.
 **Wrong guesses:** With one round trip before an edge leaves its region, 25 instead of 29 of 3,100 schedules failed. That was not worth moving all edges of a slow
 region 160 ms sooner. Asking a second origin without the spacing of hedges also when the first is silent broke `slow_start_of_new_connections_causes_no_second_origin_fetch`.
 
+With the earlier hedge, an edge would cancel and repeat its local fetch more often, behind the cancelled bytes. That fetch now continues beside the remote one.
+The counts above precede this change, which made 18 of the 1,500 blocking schedules late.
+
 **Cost:** An origin that answers probes but withholds a live part for 550 ms causes a second origin fetch. A live part that is 280 to 600 ms late causes a fetch between regions.
 
 **What remains:**

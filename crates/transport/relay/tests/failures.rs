@@ -177,6 +177,37 @@ async fn edge_keeps_fetching_from_its_region_while_probe_answers_are_late() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hedge_to_another_region_does_not_restart_the_fetch_from_this_one() {
+    let (upstreams, _) = create_replicas::<2>(1);
+    let mut options = build_relay_options(RelayRole::Edge, &upstreams);
+    options.upstreams[1].is_remote = true;
+    let relay = start_relay(options).await;
+    let publish_part = || {
+        (upstreams.each_ref())
+            .map(|upstream| upstream.publish_next_part("final", "v0", "part".into()))[0]
+    };
+    let mut key = publish_part();
+    // The fetches of the next two parts are already held.
+    key.index += 3;
+    let scripts = upstreams
+        .each_ref()
+        .map(|upstream| upstream.script_fetch(key));
+    for _ in 0..3 {
+        sleep(Duration::from_millis(333)).await;
+        publish_part();
+    }
+    livetier_relay::testing::wait_until("the fetch is hedged", || {
+        upstreams[1].count_fetches(key) > 0
+    })
+    .await;
+    sleep(Duration::from_millis(10)).await;
+    assert_eq!(upstreams[0].count_fetches(key), 1);
+    scripts[0].send_chunk("part".into());
+    sleep(Duration::from_millis(1)).await;
+    assert!(relay.contains_part(key));
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_silent_connection_is_replaced_before_it_is_needed() {
     for (index, max_delay_ms) in [(1, 1500), (2, 7000)] {
         let ([upstream], _) = create_replicas(1);

@@ -372,7 +372,13 @@ impl Job {
         });
         self.slow_upstreams.extend(slow_upstream);
         if let Some(index) = replaced_index {
-            self.close_attempt(index, environment);
+            match (environment.policy).may_become_companion(self, index, target, upstreams) {
+                true => {
+                    self.attempts[index].is_redundant = true;
+                    self.mark_tried(self.attempts[index].upstream);
+                }
+                false => _ = self.close_attempt(index, environment),
+            }
         }
         self.hedge_count += 1;
         environment.shared.metrics.hedges.inc();

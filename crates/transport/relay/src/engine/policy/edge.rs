@@ -174,6 +174,22 @@ impl Policy for EdgePolicy {
         companion.map(|(id, _)| id)
     }
 
+    /// A new fetch from the region would wait behind the cancelled bytes of this one.
+    fn may_become_companion(
+        &self,
+        job: &Job,
+        index: usize,
+        target: UpstreamId,
+        upstreams: &Upstreams,
+    ) -> bool {
+        let attempt = &job.attempts[index];
+        attempt.priority == Priority::Live
+            && job.attempts.len() == 1
+            && (upstreams.get(target)).is_some_and(|target| target.spec.is_remote)
+            && (upstreams.get(attempt.upstream))
+                .is_some_and(|used| !used.spec.is_remote && !used.is_impaired())
+    }
+
     fn start_parallel_attempts(
         &self,
         job: &mut Job,

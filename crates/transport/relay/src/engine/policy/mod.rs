@@ -63,6 +63,17 @@ pub(super) trait Policy: Sync {
         None
     }
 
+    /// Whether the attempt at `index`, which a hedge to `target` replaces, continues as its companion.
+    fn may_become_companion(
+        &self,
+        _job: &Job,
+        _index: usize,
+        _target: UpstreamId,
+        _: &Upstreams,
+    ) -> bool {
+        false
+    }
+
     /// Holds a prefetch at further upstreams, where a hedge would come too late.
     fn start_parallel_attempts(
         &self,
