@@ -17,6 +17,8 @@ dash.js 5.3.0, and the entries with the same identifiers in [bugs/](bugs/) have 
 | TR1 | Shaka | With steering on HLS, it can freeze at a restart that follows a change of provider. | `getInitSegmentReference_` creates a reference without a timescale, which `initSourceBuffer_` takes for the loaded one. | `shaka-recovery.js` |
 | PL12 | Shaka | It shows no subtitles at the live edge after an encoder's restart. | `createSegments_` gives parts no `discontinuitySequence`, and `TextEngine.setTimestampOffset` keeps the first offset of each number. Text without parts would wait for a whole video segment. | `shaka-recovery.js` |
 | KB36 | Shaka, dash.js | They report an event twice across a restart. | Shaka's `generateKey_` includes the times, which `parseEventStream_` cuts at the period's end. dash.js's `addInlineEvents` keeps the events by period. An announced event cannot know its period. | The recovery modules |
+| AC8 | hls.js, Shaka | On HLS, a cue outlasts its run. | hls.js's `parseWebVTT` keeps a cue's duration across a discontinuity, and Shaka behaves alike. HLS requires each segment to state that whole duration. | None |
+| AC9 | Shaka | In an HLS replay, markers come late after an outage. | `processDateRangeTags_` subtracts the first date from `START-DATE`, while `createSegments_` has removed each jump of the dates from the media. | `shaka-recovery.js` |
 | X2 | hls.js | With steering, subtitles and one video rendition, it gives up in a pause of over 7 s. | `ErrorController.onError` changes the pathway at the audio's first timeout. There `playlistError` counts the timeouts of audio and text, and then the video's 503. The third error is fatal unless `getLevelSwitchAction` finds another rendition. | The loader |
 | UC5 | hls.js, Shaka | They freeze if no rendition that they know remains. | Both read the multivariant playlist once. | The player page loads it again. |
 | UC6 | All three | They cannot join H.264 with open GOPs in Chromium. | Inferred: its software decoder fails at frames whose references precede the first key frame. | Closed GOPs |

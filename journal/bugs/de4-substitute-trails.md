@@ -14,7 +14,8 @@ The choice itself is unchanged, because every node makes it from the records, wh
 
 **Cost.** A dead track's playlist trails as far as the slowest audio with its codec, and pauses for up to 6 s when one of those stops.
 
-**Not fixed.** Audio with another codec is no substitute, because a rendition group has one codec.
+**Not fixed.** Audio with another codec is no substitute, because a rendition group has one codec, and players create their decoder from it.
+The remaining remedy is generated silence, which would need media paths without stored bytes, and a silent frame for every codec and key. It was not built.
 
 **Tests.** `gap_of_dead_audio_waits_for_its_trailing_substitute` (for direct writers and for sources),
 `substitute_that_stalls_is_named_only_when_closed_and_with_its_duration`, `repeated_late_upload_postpones_the_padding_once`,

@@ -57,14 +57,22 @@ def check_presentation_time(
 
 
 def check_listing(verdict: Verdict, exchange: Exchange, manifest: Manifest, numbers: range) -> None:
-    """Requires each segment once, from when all tracks have begun its number or declared it as a gap."""
+    """Requires each segment once, from when it has begun and its period must be listed."""
     history = verdict.history
     listed = [(segment.track, segment.number) for segment in manifest.segments]
+
+    def list_begun_tracks(msn: int) -> list[str]:
+        tracks = script.list_tracks(msn)
+        return [track for track in tracks if history.get_first_write(track, msn).acknowledged < exchange.sent]
+
     expected = set()
     for msn in numbers:
-        tracks = script.list_tracks(msn)
-        if all(history.get_first_write(track, msn).acknowledged < exchange.sent for track in tracks):
-            expected |= {(track, msn) for track in [*tracks, script.TEXT_TRACK] if script.get_part_count(track, msn)}
+        tracks, first_msn = list_begun_tracks(msn), max(start for start in script.PERIOD_START_MSNS if start <= msn)
+        if tracks == script.list_tracks(msn):
+            tracks.append(script.TEXT_TRACK)
+        elif list_begun_tracks(first_msn) != script.list_tracks(first_msn):
+            continue
+        expected |= {(track, msn) for track in tracks if script.get_part_count(track, msn)}
     missing, foreign = sorted(expected - set(listed)), [key for key in listed if key[1] not in numbers]
     is_right = not missing and not foreign and len(listed) == len(set(listed))
     check = Check.DASH_CLIP if exchange.clip else Check.DASH_READ_BARRIER

@@ -20,7 +20,12 @@ def check_multivariant(verdict: Verdict, exchange: Exchange) -> None:
             may_be_offered = bool(writes) and history.tracks[track].sent < exchange.received
         else:
             may_be_offered = history.tracks[track].sent < exchange.received
-        keeps_dead_tracks = exchange.clip or exchange.path.endswith("dvr.m3u8")
+        if exchange.clip:
+            keeps_dead_tracks = not track.startswith("v") or numbers.stop < history.count_complete_segments(
+                exchange.sent
+            )
+        else:
+            keeps_dead_tracks = exchange.path.endswith("dvr.m3u8")
         if not may_be_offered:
             verdict.require(check, track not in offered, exchange, f"{track} is offered without media")
         elif writes[0].acknowledged < exchange.sent and (keeps_dead_tracks or not may_be_dead):

@@ -17,6 +17,12 @@ DEAD_GAP_COUNT = 3
 RESTART_MSN = 15
 RESTART_OUTAGE_US = 5_000_000
 FIRST_DECODE_TIMES_US = (3_600_000_000, 7_000_000)
+# The segments at which a DASH period begins: a track is added, stops or returns, or the encoder restarts.
+PERIOD_START_MSNS = {
+    RESTART_MSN,
+    *FIRST_MSNS.values(),
+    *(msn for gaps in OUTAGES.values() for msn in (gaps.start, gaps.stop)),
+}
 # The stream that comes from the gateway, and its only track.
 ENCODED_STREAM, ENCODED_TRACK = "encoded", "video"
 

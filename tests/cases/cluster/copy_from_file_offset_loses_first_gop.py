@@ -7,7 +7,6 @@ Expected: the start-over plays from the first GOP. Instead hls.js shows no frame
 --control: the offset is 0.
 """
 
-
 from support.browser import Browser, get_edge_url, run_player_case, wait_for_segment
 from support.cluster import Cluster
 from support.environment import IS_CONTROL, get_option, log_event

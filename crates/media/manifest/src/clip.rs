@@ -7,7 +7,7 @@ use std::{fmt, ops::Range, sync::Arc};
 
 use livetier_timeline::{TrackId, TrackKind, is_dead_at};
 
-use crate::{StreamListing, listing::Entry, parse_decimal};
+use crate::{Span, StreamListing, listing::Entry, parse_decimal};
 
 /// Bounds the memory of one listing's DASH periods, because a request can name any clip.
 const MAX_CACHED_CLIPS: usize = 32;
@@ -256,6 +256,28 @@ impl StreamListing {
         (self.is_running(track) && self.find_clip_end(track, clip).is_none())
             || (self.find_clip_msns(track, clip))
                 .any(|msn| listing.get_entry(msn).is_some_and(|entry| !entry.is_gap))
+    }
+
+    /// Whether `track` is a dead rendition of the live `clip`, and another one can play all of that. Shaka
+    /// cannot load a live playlist that ends in gaps. See `journal/bugs/ac7-start-over-with-removed-rendition.md`.
+    pub(crate) fn is_superseded(&self, track: TrackId, clip: Clip) -> bool {
+        let get_description = |id: TrackId| &self.definition.tracks[usize::from(id)];
+        let own = get_description(track);
+        let can_replace = |other: TrackId| {
+            let first_msn = clip
+                .first_msn
+                .max(self.find_leading_end_msn(other, Span::Clip(clip)));
+            let mut runs = self.tracks[usize::from(other)].iter_runs_from(first_msn);
+            self.is_running(other)
+                && get_description(other)
+                    .rank_leading_substitute(own)
+                    .is_some()
+                && runs.all(|(start, _)| start.init.is_some())
+        };
+        own.kind == TrackKind::Video
+            && self.tracks[usize::from(track)].is_dead()
+            && !self.has_clip_ended(clip)
+            && self.definition.track_ids().any(can_replace)
     }
 
     /// Whether `track` is dead at the first or the last listed segment of `clip`.

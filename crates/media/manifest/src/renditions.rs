@@ -48,7 +48,7 @@ pub(crate) fn list_offered_tracks(stream: &StreamListing, span: Span) -> Vec<Off
         _ => stream.tracks[usize::from(id)].is_dead(),
     };
     let is_playable = |id| match span {
-        Span::Clip(clip) => stream.has_media_in_clip(id, clip),
+        Span::Clip(clip) => stream.has_media_in_clip(id, clip) && !stream.is_superseded(id, clip),
         _ => !is_dead(id) || span == Span::Dvr || stream.ended,
     };
     let has_video = iter_tracks(definition, TrackKind::Video).next().is_some();

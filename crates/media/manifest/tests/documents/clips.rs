@@ -281,6 +281,32 @@ fn clip_offers_only_tracks_with_media_in_it() {
     }
 }
 
+#[test]
+fn live_start_over_leaves_out_a_dead_rendition_if_another_has_all_its_segments() {
+    for (end_s, has_hole, is_offered) in [
+        (None, false, false),
+        (None, true, true),
+        (Some(18.0), false, true),
+    ] {
+        let mut fixture = Fixture::new(&["v0", "v1"], 7200);
+        fixture.publish_segments(&["v0", "v1"], 2);
+        fixture.publish_segments(&["v1"], 1);
+        match has_hole {
+            true => fixture.insert_gaps("v0", 103),
+            false => fixture.publish_segments(&["v0"], 1),
+        }
+        fixture.publish_segments(&["v0"], 7);
+        fixture.insert_gaps("v1", 110);
+        let listing = fixture.extend_listing(0);
+        let span = Span::Clip(resolve_clip(&listing, 0.0, end_s).unwrap());
+        let text = render_multivariant_playlist(&listing, span, &DIRECT);
+        assert!(
+            text.contains("/v0/") && text.contains("/v1/") == is_offered,
+            "{text}"
+        );
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 8, ..Default::default() })]
 

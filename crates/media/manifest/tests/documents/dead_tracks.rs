@@ -244,3 +244,14 @@ fn playlist_waits_for_the_history_of_its_first_substitutes() {
         render_playlist(&warm, span, false).unwrap()
     );
 }
+
+#[test]
+#[ignore = "audio with another codec is no substitute: see DE4 in docs/known-issues.md"]
+fn dead_audio_track_has_no_lasting_gaps_beside_another_codec() {
+    let fields = [json!({"codecs": "ac-3"})];
+    let mut fixture = Fixture::with_track_fields(&TRACKS, 7200, &fields);
+    fixture.publish_segments(&TRACKS, 2);
+    publish_without(&mut fixture, &["a0"], 6);
+    let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+    assert_eq!(text.matches("#EXT-X-GAP").count(), 2, "{text}");
+}
