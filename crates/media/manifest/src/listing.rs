@@ -324,6 +324,7 @@ impl TrackListing {
                 missing_end_msn: track.get_missing_history().map(|msns| msns.end),
                 ..Self::default()
             };
+            self.list_old_segments(track, part_end, definition);
         }
         self.part_end = part_end;
         if let Some(keys) = self.keys.find_update(track) {
@@ -436,6 +437,28 @@ impl TrackListing {
         self.tail.back().map_or(0, |segment| segment.end_us())
     }
 
+    /// Begins an empty listing with the whole blocks that precede the live window. Passing them through
+    /// the tail would copy all their parts, for each page of history that the track gains.
+    fn list_old_segments(&mut self, track: &Track, part_end: u64, definition: &StreamDefinition) {
+        let segments = track.segments();
+        let first_msn = track.first_listed_msn().unwrap_or(0);
+        let offset = segments.partition_point(|segment| segment.header.msn < first_msn);
+        let listed_count = segments.partition_point(|segment| segment.first_part_index < part_end);
+        let Some(last) = listed_count.checked_sub(1).map(|index| &segments[index]) else {
+            return;
+        };
+        let live_start_us = last.start_us.saturating_sub(definition.live_window_us());
+        let old_count = segments.partition_point(|segment| segment.end_us() < live_start_us);
+        let block_count = old_count.saturating_sub(offset) / BLOCK_LENGTH;
+        let mut old_segments = segments.range(offset..);
+        let create_block =
+            |_| Block::new(old_segments.by_ref().take(BLOCK_LENGTH).map(Entry::from));
+        self.history = (0..block_count).map(create_block).collect();
+        if let Some((first, last)) = self.history.first().zip(self.history.last()) {
+            self.msns = Some(first.msns().start..last.msns().end);
+        }
+    }
+
     /// Appends `segment`, or replaces the shorter version of it.
     fn append_segment(&mut self, segment: Segment) {
         let header = segment.header;
@@ -459,13 +482,7 @@ impl TrackListing {
         let mut blocks = self.history.to_vec();
         for _ in 0..new_block_count {
             let segments = self.tail.drain(..BLOCK_LENGTH);
-            let entries = segments.map(|segment| Entry::from(&*segment)).collect();
-            blocks.push(Arc::new(Block {
-                entries,
-                text: BlockText::default(),
-                leading_text: BlockText::default(),
-                timeline_fragment: OnceLock::new(),
-            }));
+            blocks.push(Block::new(segments.map(|segment| Entry::from(&*segment))));
         }
         blocks.retain(|block| !is_expired(block));
         let segment_count = blocks.len() * BLOCK_LENGTH + self.tail.len();
@@ -475,6 +492,15 @@ impl TrackListing {
 }
 
 impl Block {
+    fn new(entries: impl Iterator<Item = Entry>) -> Arc<Self> {
+        Arc::new(Self {
+            entries: entries.collect(),
+            text: BlockText::default(),
+            leading_text: BlockText::default(),
+            timeline_fragment: OnceLock::new(),
+        })
+    }
+
     /// Returns a number that [`GROUP_LENGTH`] consecutive blocks share.
     pub fn get_group_number(&self) -> u64 {
         self.msns().start / (GROUP_LENGTH * BLOCK_LENGTH) as u64
@@ -507,6 +533,71 @@ impl From<&Segment> for Entry {
             is_gap: segment.is_gap(),
             closed: segment.closed,
             substitute: segment.substitute,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_sequencer::{Command, PartUpload, Sequencer};
+    use livetier_timeline::{Checksum, Part};
+    use serde_json::json;
+
+    use super::*;
+
+    fn create_part_command(msn: u64) -> Command {
+        let upload = PartUpload {
+            position: Position { msn, part: 0 },
+            part: Part {
+                duration_us: 1_000_000,
+                length: 1,
+                checksum: Checksum([0; 16]),
+                independent: true,
+                last: true,
+            },
+            writer: String::new(),
+            date_us: None,
+            decode_time_us: None,
+            received_at_us: 0,
+        };
+        Command::PutPart {
+            stream: "final".into(),
+            track: "v0".into(),
+            upload,
+        }
+    }
+
+    #[test]
+    fn rebuilt_listing_equals_an_extended_one_and_copies_only_recent_segments() {
+        let track = json!({"name": "v0", "kind": "video", "bandwidth": 1, "codecs": "avc1"});
+        let definition = json!({"target_duration_s": 1, "part_target_s": 1, "window_s": 7200, "tracks": [track]});
+        let creation = Command::CreateStream {
+            stream: "final".into(),
+            definition: serde_json::from_value(definition).unwrap(),
+            epoch: Epoch(1),
+        };
+        let init = Command::PutInit {
+            stream: "final".into(),
+            track: "v0".into(),
+            writer: String::new(),
+            bytes: "init".into(),
+        };
+        let mut sequencer = Sequencer::default();
+        for command in [creation, init]
+            .into_iter()
+            .chain((0..1000).map(create_part_command))
+        {
+            sequencer.apply_command(&command, &mut Vec::new()).unwrap();
+        }
+        let stream = sequencer.timeline().find_stream("final").unwrap();
+        let mut extended = TrackListing::default();
+        for part_end in 0..=1000 {
+            let mut rebuilt = TrackListing::default();
+            for listing in [&mut extended, &mut rebuilt] {
+                listing.extend(&stream.tracks[0], part_end, &stream.definition);
+            }
+            assert_eq!(format!("{rebuilt:?}"), format!("{extended:?}"));
+            assert!(rebuilt.tail.capacity() <= 4 * BLOCK_LENGTH);
         }
     }
 }
