@@ -48,3 +48,15 @@ If every running cache was cut off for longer before a real power cut, the strea
 
 No fix is left for a cache that was cut off within those 3 s before the snapshot. If the cut and the snapshot coincide, every disk and every running process has the
 same state as after a power cut at that instant, which must keep the URLs.
+
+## A new owner or mode
+
+A model fixer read that `chown` or `chmod` on a stopped origin made its directory look like a copy, so that two such origins began new epochs at their next
+reboot. `power_cut_beside_running_edge.py --chmod` shows it. The stamp stored its change time, because a restore that overwrites the file keeps its creation time.
+
+Each stamp is now a new file, so an earlier content never has the creation time of the present file, and the change time is not needed. Storing the owner and
+the mode instead would have missed a `chown` to the same owner, a hard link and a new security label. The test is
+`new_mode_is_no_copy_but_an_earlier_stamp_that_overwrites_the_file_is`.
+
+It costs the creation of a file each second. A backup of an origin's last second that overwrites its files is no longer recognized, and nor is every such
+restore on a file system without creation times. Those now need a cache's confirmation, as a snapshot does.

@@ -1,12 +1,14 @@
 """A power cut of the origins and the shield must keep the playlist URLs while an edge runs.
 
 Trigger: the origins and the shield lose power for 10 s. The shield starts 8 s after the origins, and must pass the edge's
-prefix of the log on to them.
+prefix of the log on to them. With `--chmod`, the files of the origins get another mode while they are down.
 Expected: the stream keeps its epoch, and its playlist gets 200.
 """
 
 import asyncio
 import os
+import subprocess
+import sys
 
 from support.client import require_success
 from support.cluster import Cluster
@@ -27,6 +29,8 @@ async def run_scenario(cluster) -> None:
     for position_file in position_files:
         os.remove(position_file)
     await asyncio.sleep(10)
+    if "--chmod" in sys.argv:
+        subprocess.run(["chmod", "-R", "g+r", *map(cluster.get_data_directory, cluster.origins)], check=True)
     for name in cluster.origins:
         cluster.start_node(name)
     await asyncio.sleep(8)

@@ -59,7 +59,7 @@ async def run_scenario(cluster) -> None:
     for path in position_files:
         os.remove(path)
     for name in cluster.origins:
-        # A volume's snapshot keeps the creation time and the change time of `log/stamp.v2`.
+        # A volume's snapshot keeps the creation time of `log/stamp.v2`.
         directory, snapshot = cluster.get_data_directory(name), cluster.directory / "snapshot" / name
         for path in list(directory.rglob("*")):
             if path.is_file() and path.name != "stamp.v2":

@@ -1,8 +1,8 @@
 //! Tells a restored `data_dir` from one that has only lost power, after a reboot has erased the position.
 //!
-//! The stamp file contains its own change time and creation time. No program can set them, so a copy of
-//! the file contradicts its content. A snapshot of the whole volume keeps them, so the operator
-//! creates a marker file to report one.
+//! The stamp file contains its own creation time. No program can set that, so a copy of the file contradicts
+//! its content. Each stamp is a new file, so a copy that overwrites a later one does too. A snapshot of
+//! the whole volume keeps the time, so the operator creates a marker file to report one.
 
 use std::{
     fs::{self, File, Metadata},
@@ -10,7 +10,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -20,18 +20,20 @@ use super::Operation;
 use crate::Origin;
 
 const STAMP_PATH: &str = "log/stamp.v2";
+const NEXT_STAMP_PATH: &str = "log/stamp-next.v4";
 const MARKER_PATH: &str = "restored";
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
-/// The time between the two changes of the file in [`write_stamp`].
+/// The time between the two changes with which releases up to 0.3.0 wrote a stamp.
 const MAX_WRITE_TIME_MS: i64 = 250;
 
 #[derive(Serialize, Deserialize)]
 struct FileTimes {
-    /// By the file system's clock.
+    /// Releases up to 0.3.0 overwrote the file, and stored its change time. A new owner or mode
+    /// changes that too, so it is now `i64::MAX`.
     changed_at_ms: i64,
     /// Release 0.2.0 stored the Unix time here, and the encoding is positional.
     reserved: u32,
-    /// Shows a copy that was made within [`MAX_WRITE_TIME_MS`]. See [`get_file_identity`].
+    /// See [`get_file_identity`].
     file_identity: u64,
 }
 
@@ -62,7 +64,7 @@ pub(crate) async fn update_stamp(origin: Arc<Origin>) {
     let mut has_failed = false;
     loop {
         let write = |origin: &Origin| write_stamp(&origin.context.node().data_dir);
-        // An outdated stamp can only cause needless new epochs.
+        // If an outdated stamp hides a restore, the caches must still confirm the incarnation.
         let result = origin.run_blocking(write).await;
         if let Err(error) = &result
             && !has_failed
@@ -109,20 +111,18 @@ async fn handle_marker(origin: &Arc<Origin>, is_handled: bool) -> bool {
 }
 
 fn write_stamp(data_dir: &Path) -> io::Result<()> {
-    let file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(data_dir.join(STAMP_PATH))?;
-    file.set_modified(SystemTime::now())?;
-    let metadata = file.metadata()?;
+    let next_path = data_dir.join(NEXT_STAMP_PATH);
+    let file = File::create(&next_path)?;
     let stamp = FileTimes {
-        changed_at_ms: get_change_time_ms(&metadata),
+        changed_at_ms: i64::MAX,
         reserved: 0,
-        file_identity: get_file_identity(&metadata),
+        file_identity: get_file_identity(&file.metadata()?),
     };
     file.write_all_at(&postcard::to_vec(&stamp).map_err(io::Error::other)?, 0)?;
-    file.sync_data()
+    file.sync_data()?;
+    fs::rename(&next_path, data_dir.join(STAMP_PATH))?;
+    // A backup program fails on a file that it has listed and that is then missing.
+    File::create(next_path).map(drop)
 }
 
 fn get_change_time_ms(metadata: &Metadata) -> i64 {
@@ -140,6 +140,8 @@ fn get_file_identity(metadata: &Metadata) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::{fs::Permissions, os::unix::fs::PermissionsExt, thread};
+
     use super::*;
 
     /// Returns a `data_dir` whose stamp states a change time `offset_ms` from the present.
@@ -150,7 +152,7 @@ mod tests {
         write_stamp(directory.path()).unwrap();
         let path = directory.path().join(STAMP_PATH);
         let mut stamp: FileTimes = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
-        stamp.changed_at_ms += offset_ms;
+        stamp.changed_at_ms = get_change_time_ms(&fs::metadata(&path).unwrap()) + offset_ms;
         fs::write(path, postcard::to_vec(&stamp).unwrap()).unwrap();
         directory
     }
@@ -168,10 +170,26 @@ mod tests {
             directory.path().join("copy"),
         );
         // Longer than a tick of the clock that the kernel uses for creation times.
-        std::thread::sleep(Duration::from_millis(50));
+        thread::sleep(Duration::from_millis(50));
         fs::copy(&path, &copy_path).unwrap();
         fs::rename(copy_path, path).unwrap();
         assert!(is_copied_directory(directory.path()).unwrap());
+    }
+
+    #[test]
+    fn new_mode_is_no_copy_but_an_earlier_stamp_that_overwrites_the_file_is() {
+        let directory = create_directory(0);
+        let (data_dir, path) = (directory.path(), directory.path().join(STAMP_PATH));
+        let wait_for_clock = || thread::sleep(Duration::from_millis(2 * MAX_WRITE_TIME_MS as u64));
+        wait_for_clock();
+        write_stamp(data_dir).unwrap();
+        let backup = fs::read(&path).unwrap();
+        write_stamp(data_dir).unwrap();
+        wait_for_clock();
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        assert!(!is_copied_directory(data_dir).unwrap());
+        fs::write(&path, backup).unwrap();
+        assert!(is_copied_directory(data_dir).unwrap());
     }
 
     #[test]
