@@ -63,6 +63,7 @@ pub(crate) struct HedgeSchedule {
     initial_bytes: BTreeMap<usize, u64>,
     /// The origin of this request's latest trial hedge.
     trial_origin: Option<usize>,
+    first_overload_time: Option<Instant>,
 }
 
 /// An attempt that may be waiting for the link.
@@ -266,6 +267,7 @@ impl OriginHistory {
             latest_attempt: None,
             initial_bytes: BTreeMap::new(),
             trial_origin: None,
+            first_overload_time: None,
             start_time: now,
             hedge_time: now,
             hedge_delay: (3 * median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
@@ -300,10 +302,11 @@ impl HedgeSchedule {
     }
 
     /// Delays the next attempt, to any origin, because all three carry the load of each upload. The
-    /// delay doubles with each refusal.
+    /// delay doubles with each refusal, and does not count an outage before the first.
     pub fn handle_overload(&mut self, origin: usize, now: Instant) {
         self.handle_failure(origin, now);
-        self.hedge_time = now + (now - self.start_time).max(OVERLOAD_RETRY_DELAY);
+        let first_time = *self.first_overload_time.get_or_insert(now);
+        self.hedge_time = now + (now - first_time).max(OVERLOAD_RETRY_DELAY);
     }
 
     /// Makes the next origin due at once, after an attempt whose origin is not tried again.
@@ -368,12 +371,19 @@ mod tests {
         let now = Instant::now();
         let mut schedule = OriginHistory::new().create_schedule(3, now);
         let origin = schedule.start_attempt(now);
+        let now = now + 4 * OVERLOAD_RETRY_DELAY;
         schedule.handle_overload(origin, now);
         assert_eq!(
             schedule.next_attempt_time(),
             Some(now + OVERLOAD_RETRY_DELAY)
         );
-        assert_ne!(schedule.start_attempt(now + OVERLOAD_RETRY_DELAY), origin);
+        let next_origin = schedule.start_attempt(now + OVERLOAD_RETRY_DELAY);
+        assert_ne!(next_origin, origin);
+        schedule.handle_overload(next_origin, now + 2 * OVERLOAD_RETRY_DELAY);
+        assert_eq!(
+            schedule.next_attempt_time(),
+            Some(now + 4 * OVERLOAD_RETRY_DELAY)
+        );
     }
 
     #[test]

@@ -28,6 +28,8 @@ const MAX_HEADER_BYTES: usize = 2 << 20;
 /// A gateway's clock is ahead of an origin's only after the loss of the newest log entries. A larger
 /// lead is invalid input, which would stay in the clock of all streams.
 const MAX_CLOCK_LEAD_US: i64 = 365 * 86_400 * 1_000_000;
+/// A part that has been at its gateway for longer belongs to a backlog. That of a standby does not show in the stream's timeline.
+const MAX_LIVE_AGE_US: i64 = 2_000_000;
 
 /// `GET /v1/streams/{stream}/sources/clock`, by which a gateway dates its subtitles and events.
 pub(super) async fn get_cluster_time(mut request: IngestRequest) -> IngestResult<Json<i64>> {
@@ -42,9 +44,14 @@ pub(super) async fn get_cluster_time(mut request: IngestRequest) -> IngestResult
 pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json<SourceStatus>> {
     let stream = request.authorize_publisher().await?;
     request.reject_query()?;
-    let body = request.read_body(MAX_HEADER_BYTES + MAX_PART_BYTES as usize);
-    let (mut append, bodies) =
-        parse_append(body.await?).map_err(IngestError::from_invalid_input)?;
+    let min_live_arrival_us = request.origin.read_minimum_time_us() - MAX_LIVE_AGE_US;
+    let parse_body = |body| {
+        let (append, bodies) = parse_append(body).map_err(IngestError::from_invalid_input)?;
+        let is_backlog = list_parts(&append).any(|part| part.arrived_at_us < min_live_arrival_us);
+        Ok(((append, bodies), is_backlog))
+    };
+    let max_bytes = MAX_HEADER_BYTES + MAX_PART_BYTES as usize;
+    let (mut append, bodies) = request.read_parsed_body(max_bytes, parse_body).await?;
     let (origin, start) = (&request.origin, Instant::now());
     if append.stream != stream {
         return Err(IngestError::from_invalid_input(format!(
@@ -84,7 +91,6 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
         let latency_s = start.elapsed().as_secs_f64();
         origin.metrics.acknowledgement_seconds.observe(latency_s);
     }
-    request.record_commit();
     let now_us = origin.read_minimum_time_us();
     let (mut status, requested_part) = {
         let sequencer = &origin.log.read_state().sequencer;

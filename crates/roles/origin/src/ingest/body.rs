@@ -16,8 +16,9 @@ use super::error::IngestError;
 
 /// The bodies of all requests in progress.
 const BUDGET_BYTES: usize = 96 << 20;
-/// A larger body must leave a third of the budget free, for the small parts of other streams.
 const SMALL_BODY_BYTES: usize = 2 << 20;
+/// A larger body, or one of a backlog, must leave this much free for the live parts of other streams.
+const LIVE_RESERVE_BYTES: usize = BUDGET_BYTES / 3;
 /// The uploads that wait for their turn leave the remainder to those of older streams.
 pub(super) const MAX_WAITING_BYTES: usize = BUDGET_BYTES / 2;
 /// The newest stream leaves this much of the budget free, and the others less in proportion to their rank.
@@ -80,6 +81,15 @@ impl UploadBody {
         self.min_free_bytes = (SENIORITY_RESERVE_BYTES as f64 * older_share) as usize;
     }
 
+    /// Leaves more memory free than any live upload must. Fails if a body that has been read does not.
+    pub fn mark_as_backlog(&mut self) -> Result<(), IngestError> {
+        self.min_free_bytes = LIVE_RESERVE_BYTES;
+        match self.budget.memory.available_permits() < LIVE_RESERVE_BYTES {
+            true => Err(IngestError::Overloaded),
+            false => Ok(()),
+        }
+    }
+
     /// Returns the whole body. It counts against the budget until `self` is dropped.
     pub async fn read_bytes(&mut self, max_bytes: usize) -> Result<Bytes, IngestError> {
         if self.declared_bytes > max_bytes as u64 {
@@ -125,7 +135,7 @@ impl UploadBody {
         let held_bytes = self.permit.as_ref().map_or(0, |held| held.num_permits());
         let added_bytes = (REQUEST_BYTES + body_bytes).saturating_sub(held_bytes);
         let min_free_bytes = match body_bytes > SMALL_BODY_BYTES {
-            true => BUDGET_BYTES / 3,
+            true => LIVE_RESERVE_BYTES,
             false => self.min_free_bytes,
         };
         let memory = &self.budget.memory;

@@ -14,7 +14,7 @@ use super::{
     IngestState,
     body::{REQUEST_BYTES, UploadBody},
     error::IngestError,
-    scheduler::{Rank, UploadScheduler, UploadSlot},
+    scheduler::{Priority, UploadScheduler, UploadSlot},
 };
 use crate::{
     Origin,
@@ -136,37 +136,56 @@ impl IngestRequest {
     /// Returns the body once it is the request's turn. Checks the token again afterwards, because it
     /// may have been revoked meanwhile.
     pub async fn read_body(&mut self, max_bytes: usize) -> IngestResult<Bytes> {
+        self.read_parsed_body(max_bytes, |bytes| Ok((bytes, false)))
+            .await
+    }
+
+    /// Like [`Self::read_body`]. `parse_body` also returns whether the body is part of a backlog.
+    pub async fn read_parsed_body<T>(
+        &mut self,
+        max_bytes: usize,
+        parse_body: impl FnOnce(Bytes) -> IngestResult<(T, bool)>,
+    ) -> IngestResult<T> {
         let stream = self.parse_stream_name().await.ok();
-        let rank = (stream.as_ref()).map_or(0, |name| self.origin.ranks.get_rank(name));
-        let result = self.read_in_turn(rank, max_bytes).await;
+        let priority = (stream.as_ref()).map_or(Priority::default(), |name| {
+            self.origin.ranks.get_priority(name)
+        });
+        let result = self.read_in_turn(priority, max_bytes, parse_body).await;
         if matches!(result, Err(IngestError::Overloaded | IngestError::Shed)) {
             self.origin.metrics.shed_uploads.inc();
         }
-        let bytes = result?;
+        let body = result?;
         match &stream {
             Some(stream) => self.check_permission(Permission::Ingest { stream })?,
             None => self.check_permission(Permission::Admin)?,
         }
-        Ok(bytes)
+        Ok(body)
     }
 
-    /// See [`UploadSlot::record_commit`].
-    pub fn record_commit(&self) {
-        if let Some(slot) = &self.slot {
-            slot.record_commit(self.origin.log.get_status().sync_round_trip);
-        }
-    }
-
-    async fn read_in_turn(&mut self, rank: Rank, max_bytes: usize) -> IngestResult<Bytes> {
-        if self.scheduler.should_refuse(rank) && self.origin.log.has_quorum() {
+    async fn read_in_turn<T>(
+        &mut self,
+        mut priority: Priority,
+        max_bytes: usize,
+        parse_body: impl FnOnce(Bytes) -> IngestResult<(T, bool)>,
+    ) -> IngestResult<T> {
+        if self.scheduler.should_refuse(priority) && self.origin.log.has_quorum() {
             return Err(IngestError::Shed);
         }
-        (self.body).set_older_share(self.origin.ranks.compute_older_share(rank));
+        (self.body).set_older_share(self.origin.ranks.compute_older_share(priority.rank));
+        if priority.is_backlog {
+            self.body.mark_as_backlog()?;
+        }
         let bytes = self.body.read_bytes(max_bytes).await?;
-        let slot = (self.scheduler).enqueue_upload(rank, REQUEST_BYTES + bytes.len());
+        let byte_count = REQUEST_BYTES + bytes.len();
+        let (body, is_backlog) = parse_body(bytes)?;
+        if is_backlog && !priority.is_backlog {
+            priority.is_backlog = true;
+            self.body.mark_as_backlog()?;
+        }
+        let slot = self.scheduler.enqueue_upload(priority, byte_count);
         let (slot, log) = (self.slot.insert(slot), &self.origin.log);
         match log.run_with_quorum_timeout(slot.wait_for_start()).await {
-            Some(true) => Ok(bytes),
+            Some(true) => Ok(body),
             _ if !log.has_quorum() => Err(IngestError::NoQuorum),
             _ => {
                 slot.record_timeout();
@@ -226,8 +245,7 @@ impl IngestRequest {
     /// Applies `commands` in order, up to the first rejection.
     pub async fn commit_request(mut self, commands: Vec<Command>) -> IngestResult<Outcome> {
         self.discard_body();
-        let result = self.create_proposer()?.commit_request(commands).await;
-        result.inspect(|_| self.record_commit())
+        self.create_proposer()?.commit_request(commands).await
     }
 }
 

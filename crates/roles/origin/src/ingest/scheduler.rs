@@ -1,33 +1,47 @@
-//! Limits the uploads in progress, and serves the streams that have run the longest first.
+//! Limits the uploads in progress. It serves live media before backlogs, and the streams that have run the longest first.
 //!
-//! Without a limit, a load beyond the capacity fills every queue, until heartbeats and probes time out
-//! and no stream advances. The limit follows the latency of uploads and of the links, so it needs no knowledge of the
-//! hardware. See `journal/bugs/sc5-overload-stops-running-streams.md`.
+//! Without a limit, a load beyond the CPUs' capacity fills every queue, until heartbeats and probes time out
+//! and no stream advances. The limit falls only while tasks wait for a CPU and live uploads are slow.
+//! Otherwise it rises to any demand, so slow disks, distant peers and outages do not lower it.
+//! See `journal/bugs/ar2-slow-disks-collapse-upload-limit.md`.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
-/// This many uploads can be in progress whatever their latency, so those of a few streams never wait.
-const MIN_LIMIT: usize = 64;
-/// The same during an overload.
-const OVERLOAD_MIN_LIMIT: usize = 12;
-/// This many waiting uploads are an overload, as is a recent refusal.
-const OVERLOAD_WAITER_COUNT: usize = 2 * MIN_LIMIT;
-/// The limit grows while uploads take less than this many round trips with an fsync, plus
-/// [`MAX_QUEUE_DELAY`]. One that does not queue takes up to four.
-const MAX_ROUND_TRIP_COUNT: u32 = 5;
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(75);
-/// The round trip is the shortest of one or two such periods, which excludes the waits for a CPU.
-const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(2);
+const INITIAL_LIMIT: usize = 64;
+/// This many uploads can always be in progress.
+const MIN_LIMIT: usize = 12;
+/// While there are more uploads than [`MIN_LIMIT`], a task sleeps for this long and measures how late it wakes.
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A task that waits for longer shows that the CPUs have a queue.
+const MAX_CPU_DELAY: Duration = Duration::from_millis(5);
+/// That queue is shortened only while live uploads take longer than this, because fewer uploads share less of their work.
+const MAX_LIVE_LATENCY: Duration = Duration::from_millis(200);
+/// One such upload counts for this long.
+const SLOW_UPLOAD_PERIOD: Duration = MAX_LIVE_LATENCY;
+/// The factors by which one probe changes the limit.
+const IDLE_GROWTH_FACTOR: f64 = 1.08;
+const BUSY_GROWTH_FACTOR: f64 = 1.01;
+const DECREASE_FACTOR: f64 = 0.8;
 /// After a refusal, the uploads of that rank and of later ones do not wait for this long.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(1);
-/// Exceeds [`REFUSAL_PERIOD`] and the following wait, after which a lasting overload refuses again.
-const OVERLOAD_PERIOD: Duration = Duration::from_secs(5);
+/// While live uploads wait, the backlogs of older streams get one in this many slots, so that they can catch up.
+const BACKLOG_SHARE_DIVISOR: usize = 4;
 
 /// The position of a stream among the running ones. The lowest is served first.
 pub(super) type Rank = usize;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Priority {
+    pub rank: Rank,
+    /// The sender is behind real time, so it takes all the capacity that it is given.
+    pub is_backlog: bool,
+}
 
 pub(super) struct UploadScheduler {
     state: Mutex<State>,
@@ -37,14 +51,20 @@ pub(super) struct UploadScheduler {
 
 struct State {
     limit: f64,
+    is_probing: bool,
+    /// When a live upload last exceeded [`MAX_LIVE_LATENCY`].
+    slow_upload_at: Option<Instant>,
+    next_number: u64,
+    live: Queue,
+    backlog: Queue,
+}
+
+#[derive(Default)]
+struct Queue {
     active_count: usize,
-    /// The shortest round trips of the current period and of the previous one.
-    round_trips: [Duration; 2],
-    period_started_at: Instant,
     /// By rank and order of arrival.
     waiters: BTreeMap<(Rank, u64), Waiter>,
     waiting_bytes: usize,
-    next_number: u64,
     /// The lowest rank of the recent refusals, and when it was last refused.
     refusal: Option<(Rank, Instant)>,
 }
@@ -57,6 +77,7 @@ struct Waiter {
 /// An upload that waits or is in progress.
 pub(super) struct UploadSlot {
     scheduler: Arc<UploadScheduler>,
+    is_backlog: bool,
     key: (Rank, u64),
     grant: oneshot::Receiver<()>,
     started_at: Option<Instant>,
@@ -65,14 +86,12 @@ pub(super) struct UploadSlot {
 impl UploadScheduler {
     pub fn new(max_waiting_bytes: usize) -> Self {
         let state = State {
-            limit: MIN_LIMIT as f64,
-            active_count: 0,
-            round_trips: [Duration::MAX; 2],
-            period_started_at: Instant::now(),
-            waiters: BTreeMap::new(),
-            waiting_bytes: 0,
+            limit: INITIAL_LIMIT as f64,
+            is_probing: false,
+            slow_upload_at: None,
             next_number: 0,
-            refusal: None,
+            live: Queue::default(),
+            backlog: Queue::default(),
         };
         Self {
             state: Mutex::new(state),
@@ -80,41 +99,60 @@ impl UploadScheduler {
         }
     }
 
-    /// Whether an upload of `rank` would probably wait in vain, so that its body is not worth reading.
-    pub fn should_refuse(&self, rank: Rank) -> bool {
+    /// Whether an upload of `priority` would probably wait in vain, so that its body is not worth reading.
+    pub fn should_refuse(&self, Priority { rank, is_backlog }: Priority) -> bool {
         let state = self.state.lock();
-        !state.has_free_slot() && (state.get_refused_rank()).is_some_and(|refused| refused <= rank)
+        !state.has_free_slot()
+            && (state.live.has_refused(rank) || is_backlog && state.backlog.has_refused(rank))
     }
 
     /// Adds an upload that holds `byte_count` of memory.
-    pub fn enqueue_upload(self: &Arc<Self>, rank: Rank, byte_count: usize) -> UploadSlot {
+    pub fn enqueue_upload(self: &Arc<Self>, priority: Priority, byte_count: usize) -> UploadSlot {
+        let Priority { rank, is_backlog } = priority;
         let (mut state, (sender, grant)) = (self.state.lock(), oneshot::channel());
         let key = (rank, state.next_number);
         state.next_number += 1;
-        state.waiting_bytes += byte_count;
         let waiter = Waiter {
             byte_count,
             grant: sender,
         };
-        state.waiters.insert(key, waiter);
+        let queue = state.get_queue(is_backlog);
+        queue.waiting_bytes += byte_count;
+        queue.waiters.insert(key, waiter);
         state.start_waiters();
-        while state.waiting_bytes > self.max_waiting_bytes
-            && let Some((&last_key, _)) = state.waiters.last_key_value()
-        {
-            state.remove_waiter(last_key);
-            state.record_refusal(last_key.0);
+        while state.live.waiting_bytes + state.backlog.waiting_bytes > self.max_waiting_bytes {
+            let has_excess_backlog =
+                state.backlog.waiting_bytes > self.max_waiting_bytes / BACKLOG_SHARE_DIVISOR;
+            state.get_queue(has_excess_backlog).refuse_last_waiter();
+        }
+        if state.needs_probe() && !mem::replace(&mut state.is_probing, true) {
+            tokio::spawn(self.clone().probe_cpus());
         }
         UploadSlot {
             scheduler: self.clone(),
+            is_backlog,
             key,
             grant,
             started_at: None,
         }
     }
+
+    async fn probe_cpus(self: Arc<Self>) {
+        loop {
+            let start = Instant::now();
+            sleep(PROBE_INTERVAL).await;
+            let mut state = self.state.lock();
+            state.record_cpu_delay(start.elapsed().saturating_sub(PROBE_INTERVAL));
+            state.is_probing = state.needs_probe();
+            if !state.is_probing {
+                return;
+            }
+        }
+    }
 }
 
 impl UploadSlot {
-    /// Returns whether the upload may begin. Otherwise its memory was needed for one of a lower rank.
+    /// Returns whether the upload may begin. Otherwise its memory was needed for one that precedes it.
     pub async fn wait_for_start(&mut self) -> bool {
         self.started_at = (&mut self.grant).await.ok().map(|()| Instant::now());
         self.started_at.is_some()
@@ -122,68 +160,91 @@ impl UploadSlot {
 
     /// Notes that the upload has waited for too long.
     pub fn record_timeout(&self) {
-        self.scheduler.state.lock().record_refusal(self.key.0);
-    }
-
-    /// Adapts the limit to the latency of this upload, which has committed. `round_trip` is
-    /// [`livetier_consensus::ReplicaStatus::sync_round_trip`].
-    pub fn record_commit(&self, round_trip: Duration) {
-        let Some(started_at) = self.started_at else {
-            return;
-        };
         let mut state = self.scheduler.state.lock();
-        let max_latency =
-            MAX_ROUND_TRIP_COUNT * state.record_round_trip(round_trip) + MAX_QUEUE_DELAY;
-        // Within the latency of one upload, the limit can halve or double.
-        if started_at.elapsed() > max_latency {
-            state.limit = (state.limit - 0.5).max(state.get_min_limit() as f64);
-        } else if !state.waiters.is_empty() {
-            state.limit += 1.0;
-        }
+        state.get_queue(self.is_backlog).record_refusal(self.key.0);
     }
 }
 
 impl Drop for UploadSlot {
     fn drop(&mut self) {
         let mut state = self.scheduler.state.lock();
-        state.remove_waiter(self.key);
+        let queue = state.get_queue(self.is_backlog);
+        queue.remove_waiter(self.key);
         if self.started_at.is_some() || self.grant.try_recv().is_ok() {
-            state.active_count -= 1;
+            queue.active_count -= 1;
+            if !self.is_backlog
+                && self
+                    .started_at
+                    .is_some_and(|time| time.elapsed() > MAX_LIVE_LATENCY)
+            {
+                state.slow_upload_at = Some(Instant::now());
+            }
             state.start_waiters();
         }
     }
 }
 
 impl State {
+    fn get_queue(&mut self, is_backlog: bool) -> &mut Queue {
+        match is_backlog {
+            true => &mut self.backlog,
+            false => &mut self.live,
+        }
+    }
+
+    fn count_waiters(&self) -> usize {
+        self.live.waiters.len() + self.backlog.waiters.len()
+    }
+
+    fn count_active_uploads(&self) -> usize {
+        self.live.active_count + self.backlog.active_count
+    }
+
     fn has_free_slot(&self) -> bool {
-        self.active_count < self.get_min_limit().max(self.limit as usize)
+        self.count_active_uploads() < self.limit as usize
     }
 
-    fn get_min_limit(&self) -> usize {
-        match self.waiters.len() >= OVERLOAD_WAITER_COUNT || self.is_refusing() {
-            true => OVERLOAD_MIN_LIMIT,
-            false => MIN_LIMIT,
-        }
+    fn needs_probe(&self) -> bool {
+        self.count_active_uploads() + self.count_waiters() > MIN_LIMIT
     }
 
-    fn is_refusing(&self) -> bool {
-        (self.refusal).is_some_and(|(_, refused_at)| refused_at.elapsed() < OVERLOAD_PERIOD)
-    }
-
-    /// Returns the shortest recent round trip.
-    fn record_round_trip(&mut self, round_trip: Duration) -> Duration {
-        if self.period_started_at.elapsed() >= ROUND_TRIP_PERIOD {
-            self.round_trips = [round_trip, self.round_trips[0]];
-            self.period_started_at = Instant::now();
-        }
-        self.round_trips[0] = self.round_trips[0].min(round_trip);
-        self.round_trips[0].min(self.round_trips[1])
+    /// Adapts the limit to a task's wait for a CPU.
+    fn record_cpu_delay(&mut self, delay: Duration) {
+        let has_slow_upload = self
+            .slow_upload_at
+            .is_some_and(|time| time.elapsed() < SLOW_UPLOAD_PERIOD);
+        let factor = match (delay > MAX_CPU_DELAY, has_slow_upload) {
+            (true, true) => DECREASE_FACTOR,
+            _ if self.count_waiters() == 0 => 1.0,
+            (true, false) => BUSY_GROWTH_FACTOR,
+            (false, _) => IDLE_GROWTH_FACTOR,
+        };
+        self.limit = (self.limit * factor).max(MIN_LIMIT as f64);
+        self.start_waiters();
     }
 
     fn start_waiters(&mut self) {
-        while self.has_free_slot()
-            && let Some((_, waiter)) = self.waiters.pop_first()
-        {
+        while self.has_free_slot() && self.count_waiters() > 0 {
+            let is_backlog_next = match (self.live.get_first_rank(), self.backlog.get_first_rank())
+            {
+                (Some(live_rank), Some(backlog_rank)) => {
+                    backlog_rank <= live_rank
+                        && self.backlog.active_count < self.limit as usize / BACKLOG_SHARE_DIVISOR
+                }
+                (live_rank, _) => live_rank.is_none(),
+            };
+            self.get_queue(is_backlog_next).start_first_waiter();
+        }
+    }
+}
+
+impl Queue {
+    fn get_first_rank(&self) -> Option<Rank> {
+        self.waiters.keys().next().map(|&(rank, _)| rank)
+    }
+
+    fn start_first_waiter(&mut self) {
+        if let Some((_, waiter)) = self.waiters.pop_first() {
             self.waiting_bytes -= waiter.byte_count;
             self.active_count += 1;
             // A slot removes its waiter before it drops the receiver.
@@ -193,6 +254,17 @@ impl State {
 
     fn remove_waiter(&mut self, key: (Rank, u64)) {
         self.waiting_bytes -= (self.waiters.remove(&key)).map_or(0, |waiter| waiter.byte_count);
+    }
+
+    fn refuse_last_waiter(&mut self) {
+        if let Some((&key, _)) = self.waiters.last_key_value() {
+            self.remove_waiter(key);
+            self.record_refusal(key.0);
+        }
+    }
+
+    fn has_refused(&self, rank: Rank) -> bool {
+        (self.get_refused_rank()).is_some_and(|refused| refused <= rank)
     }
 
     fn get_refused_rank(&self) -> Option<Rank> {
@@ -210,7 +282,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, future::join_all};
-    use tokio::time::{sleep, sleep_until, timeout};
+    use tokio::time::{advance, sleep_until, timeout};
 
     use super::*;
 
@@ -218,9 +290,13 @@ mod tests {
     const TRACK_COUNT: usize = 7;
     const PART_COUNT: u32 = 30;
 
+    fn create_priority(rank: Rank, is_backlog: bool) -> Priority {
+        Priority { rank, is_backlog }
+    }
+
     /// Uploads the parts of `stream_count` streams in phase, to an origin that takes `cpu_time` for
-    /// one at a time, and then `delay`. Returns for each stream the latest acknowledgement of the
-    /// last third, from the time at which its part was due.
+    /// one at a time, and then `delay`. Returns for
+    /// each stream the latest acknowledgement of the last third, from the time at which its part was due.
     async fn measure_lags(
         stream_count: usize,
         cpu_time: Duration,
@@ -228,10 +304,22 @@ mod tests {
     ) -> Vec<Duration> {
         let (scheduler, start) = (Arc::new(UploadScheduler::new(usize::MAX)), Instant::now());
         let busy_until = Arc::new(Mutex::new(start));
+        // In virtual time no task is late, so the model reports its own queue.
+        scheduler.state.lock().is_probing = true;
+        let probe = (scheduler.clone(), busy_until.clone());
+        tokio::spawn(async move {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                let delay = *probe.1.lock() - Instant::now();
+                sleep(delay).await;
+                probe.0.state.lock().record_cpu_delay(delay);
+            }
+        });
         let upload_track = |index: usize| {
             let (scheduler, busy_until) = (scheduler.clone(), busy_until.clone());
             let upload_part = async move || {
-                let mut slot = scheduler.enqueue_upload(index / TRACK_COUNT, 0);
+                let mut slot =
+                    scheduler.enqueue_upload(create_priority(index / TRACK_COUNT, false), 0);
                 if timeout(2 * REFUSAL_PERIOD, slot.wait_for_start())
                     .await
                     .is_err()
@@ -241,7 +329,6 @@ mod tests {
                 let done_at = Instant::now().max(*busy_until.lock()) + cpu_time;
                 *busy_until.lock() = done_at;
                 sleep_until(done_at + delay).await;
-                slot.record_commit(delay / 4);
             };
             tokio::spawn(async move {
                 let mut max_lag = Duration::ZERO;
@@ -283,19 +370,73 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn limit_rises_without_any_commit_and_falls_only_while_tasks_and_uploads_are_late() {
+        let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
+        let enqueue_upload = |_| scheduler.enqueue_upload(Priority::default(), 1);
+        let mut slots = Vec::from_iter((0..3000).map(enqueue_upload));
+        let last_start = slots.last_mut().unwrap().wait_for_start();
+        assert_eq!(timeout(60 * PROBE_INTERVAL, last_start).await, Ok(true));
+        join_all(slots[..100].iter_mut().map(UploadSlot::wait_for_start)).await;
+        sleep(REFUSAL_PERIOD).await;
+        let high_limit = scheduler.state.lock().limit;
+        for (cpu_delay, has_slow_uploads, expected_limit) in [
+            (2 * MAX_CPU_DELAY, false, high_limit),
+            (Duration::ZERO, true, high_limit),
+            (2 * MAX_CPU_DELAY, true, MIN_LIMIT as f64),
+        ] {
+            for _ in 0..30 {
+                drop(has_slow_uploads.then(|| slots.remove(0)));
+                advance(PROBE_INTERVAL + cpu_delay).await;
+                tokio::task::yield_now().await;
+            }
+            assert_eq!(scheduler.state.lock().limit, expected_limit);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn newest_waiter_gives_up_its_memory_and_a_cancelled_one_its_slot() {
         let scheduler = Arc::new(UploadScheduler::new(2));
-        let mut active = Vec::from_iter((0..MIN_LIMIT).map(|_| scheduler.enqueue_upload(9, 1)));
-        let [mut third, mut second, first] =
-            [3, 2, 1].map(|rank| scheduler.enqueue_upload(rank, 1));
+        let enqueue_upload = |rank| scheduler.enqueue_upload(create_priority(rank, false), 1);
+        let should_refuse = |rank| scheduler.should_refuse(create_priority(rank, false));
+        let mut active = Vec::from_iter((0..INITIAL_LIMIT).map(|_| enqueue_upload(9)));
+        let [mut third, mut second, first] = [3, 2, 1].map(enqueue_upload);
         assert_eq!(third.wait_for_start().now_or_never(), Some(false));
-        assert!(scheduler.should_refuse(3) && !scheduler.should_refuse(2));
+        assert!(should_refuse(3) && !should_refuse(2));
         active.pop();
         assert_eq!(second.wait_for_start().now_or_never(), None);
         drop((first, third));
         assert_eq!(second.wait_for_start().now_or_never(), Some(true));
-        assert!(scheduler.should_refuse(3));
+        assert!(should_refuse(3));
         sleep(REFUSAL_PERIOD).await;
-        assert!(!scheduler.should_refuse(3));
+        assert!(!should_refuse(3));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn older_backlogs_leave_slots_and_memory_to_a_newer_live_stream() {
+        let scheduler = Arc::new(UploadScheduler::new(4));
+        let enqueue_backlog = |rank| scheduler.enqueue_upload(create_priority(rank, true), 1);
+        let mut backlogs = Vec::from_iter((0..INITIAL_LIMIT + 4).map(enqueue_backlog));
+        let priority = create_priority(500, false);
+        let mut live = scheduler.enqueue_upload(priority, 1);
+        let mut newest = backlogs.pop().unwrap();
+        assert_eq!(newest.wait_for_start().now_or_never(), Some(false));
+        assert!(scheduler.should_refuse(create_priority(500, true)));
+        assert!(!scheduler.should_refuse(priority));
+        backlogs.remove(0);
+        assert_eq!(live.wait_for_start().now_or_never(), Some(true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn older_backlog_gets_a_share_of_the_slots_beside_newer_live_streams() {
+        let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
+        let enqueue_uploads = |rank, is_backlog| {
+            let priority = create_priority(rank, is_backlog);
+            Vec::from_iter((0..INITIAL_LIMIT).map(|_| scheduler.enqueue_upload(priority, 1)))
+        };
+        let active = enqueue_uploads(5, false);
+        let (_live, mut backlogs) = (enqueue_uploads(5, false), enqueue_uploads(4, true));
+        drop(active);
+        let starts = (backlogs.iter_mut()).filter_map(|slot| slot.wait_for_start().now_or_never());
+        assert_eq!(starts.count(), INITIAL_LIMIT / BACKLOG_SHARE_DIVISOR);
     }
 }

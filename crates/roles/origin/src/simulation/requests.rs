@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use livetier_sequencer::Command;
+use livetier_timeline::{Checksum, InitId};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -107,6 +108,78 @@ fn burst_of_a_new_stream_is_shed_and_running_streams_pass_it() {
             *status == StatusCode::SERVICE_UNAVAILABLE && body.contains("over_capacity")
         };
         ensure!(replies.iter().any(is_shed));
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn backlog_of_a_gateway_delays_no_later_live_upload() {
+    run_in_virtual_time(0, async |mut schedule| {
+        let cluster = &mut schedule.cluster;
+        *cluster.network.site_delays_ms.lock() = [10; 3];
+        cluster.run_until(TIMEOUT, |_| false).await?;
+        let origin = cluster.machines[0].origin.as_ref().context("down")?;
+        let now_us = origin.wait_for_cluster_time_us().await;
+        let part = json!({
+            "s": 0, "e": 1_000_000, "f": {"t": 0, "h": 0}, "l": 1, "c": Checksum::compute(b"x"),
+            "n": InitId::compute(b"init"), "a": 0, "d": 1_000_000,
+        });
+        let append = json!({
+            "stream": "spooled", "source": "standby", "gateway": "gateway-1", "sent_at_us": now_us,
+            "tracks": [{"track": "v0", "previous_end_us": -1, "parts": [part]}],
+        });
+        let backlog = try_join_all((0..2000).map(|_| {
+            let request = Request::post("/v1/streams/spooled/sources");
+            cluster.send_request(0, &cluster.ingest_token, request, format!("{append}\nx"))
+        }));
+        let live_upload = async {
+            sleep(Duration::from_millis(100)).await;
+            let (request, start) = (
+                Request::put("/v1/streams/other/tracks/v0/init"),
+                Instant::now(),
+            );
+            let (status, _) =
+                (cluster.send_request(0, LIMITED_TOKEN, request, "init".into())).await?;
+            anyhow::Ok((status, start.elapsed()))
+        };
+        let (replies, (status, latency)) = tokio::try_join!(backlog, live_upload)?;
+        ensure!(replies[0].0.is_success(), "{:?}", replies[0]);
+        ensure!(
+            !status.is_server_error() && latency < Duration::from_millis(250),
+            "{status} {latency:?}"
+        );
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn wait_during_a_loss_of_the_quorum_is_no_overload() {
+    run_in_virtual_time(0, async |mut schedule| {
+        *schedule.cluster.network.site_delays_ms.lock() = [10; 3];
+        schedule.cluster.run_until(TIMEOUT, |_| false).await?;
+        schedule.cut_routes(|_| true);
+        schedule.cluster.run_until(TIMEOUT, |_| false).await?;
+        let cluster = &schedule.cluster;
+        let burst = try_join_all((0..2800).map(|_| {
+            let request = Request::put("/v1/streams/first/tracks/v0/init");
+            cluster.send_request(0, &cluster.ingest_token, request, "init".into())
+        }));
+        let end_outage = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.network.cuts.lock().clear();
+            Ok(())
+        };
+        let (replies, ()) = tokio::try_join!(burst, end_outage)?;
+        let count_replies = |text| {
+            replies
+                .iter()
+                .filter(|(_, body)| body.contains(text))
+                .count()
+        };
+        ensure!(replies.iter().any(|(status, _)| status.is_success()));
+        ensure!(count_replies("over_capacity") == 0);
         Ok(())
     })
     .unwrap();
