@@ -112,8 +112,8 @@ SIMULATED_MUTATIONS = [
     Mutation(
         "treat locked encoders as unrelated",
         "storage/sequencer/src/sources/planner/switching.rs",
-        "!selected.trails_steadily(other, limit_us)",
-        "selected.trails_steadily(other, limit_us) && false",
+        "!late.trails_steadily(",
+        "false && late.trails_steadily(",
     ),
     Mutation(
         "let a plan select a run that began before the deletion",

@@ -83,13 +83,43 @@ ORIGIN_MUTATIONS = [
     Mutation(
         "let a cache of another history confirm",
         CONFIRMATION,
-        "is_in_history(prefix.cursor.cluster)",
+        "fork.cluster == cursor.cluster.0",
         "true",
     ),
     Mutation(
         "count the time without any cache",
         CONFIRMATION,
         "now - period.last_at >= CONFIRMATION_TIMEOUT",
+        "false",
+    ),
+    Mutation(
+        "let a cache that was cut off confirm",
+        CONFIRMATION,
+        "missing_count as f64 <= parts_per_s * MAX_WITNESS_LAG.as_secs_f64()",
+        "true",
+    ),
+    Mutation(
+        "upgrade the rules beside an origin of version 3",
+        "roles/origin/src/peers/versions.rs",
+        "iter_older_peers(origin, status).next().is_none()",
+        "true",
+    ),
+    Mutation(
+        "serve before the upgrade of the rules",
+        "roles/origin/src/log/driver.rs",
+        "!is_upgrade_due(origin, status)",
+        "true",
+    ),
+    Mutation(
+        "serve uploads in the order of their arrival",
+        "roles/origin/src/ingest/scheduler.rs",
+        "(rank, state.next_number)",
+        "(0, state.next_number)",
+    ),
+    Mutation(
+        "take a gateway's backlog for live media",
+        "roles/origin/src/ingest/appends.rs",
+        "part.arrived_at_us < min_live_arrival_us",
         "false",
     ),
 ]
@@ -166,7 +196,7 @@ if __name__ == "__main__":
             Suite(
                 ORIGIN_MUTATIONS,
                 "crates",
-                "-p livetier-origin --lib -- restores:: requests:: readiness:: snapshots:: --skip seeded",
+                "-p livetier-origin --lib -- restores:: requests:: readiness:: snapshots:: versions:: --skip seeded",
             ),
             Suite(
                 SEQUENCER_MUTATIONS, "crates", "-p livetier-sequencer --test commands"
