@@ -50,6 +50,7 @@ impl StreamEditor<'_> {
                         signal => {
                             event.content.get_signal() == signal
                                 && self.has_common_type(&event.content, &content)
+                                && !self.has_opposite_signal(event, dates_us.0)
                         }
                     }
                     && (announced.as_ref() != Some(event)
@@ -64,6 +65,21 @@ impl StreamEditor<'_> {
             }
             self.add_event(None, dates_us, content);
         }
+    }
+
+    /// Whether the break that `event` starts has ended by `date_us`, or the one that it ends has started again before that.
+    fn has_opposite_signal(&self, event: &Event, date_us: i64) -> bool {
+        let (signal, dates_us) = match event.content.get_signal() {
+            Some(SpliceSignal::Out(id)) => (SpliceSignal::In(id), event.date_us + 1..date_us + 1),
+            Some(SpliceSignal::In(id)) => (SpliceSignal::Out(id), event.date_us..date_us),
+            _ => return false,
+        };
+        self.rule_version >= RuleVersion::V4
+            && self.iter_events().any(|other| {
+                other.content.get_signal() == Some(signal)
+                    && dates_us.contains(&other.date_us)
+                    && self.has_common_type(&other.content, &event.content)
+            })
     }
 
     /// Also ends or cancels the breaks that `content` names.

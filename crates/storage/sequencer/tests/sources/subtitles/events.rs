@@ -303,3 +303,19 @@ fn late_event_is_listed_without_further_media() {
     fixture.run_until(15 * SECOND);
     assert_eq!(fixture.get_stream().events.len(), 1);
 }
+
+#[test]
+fn identifier_of_an_ended_break_can_be_used_again_at_once() {
+    let messages = [(4000, START), (5000, END), (5600, START), (7000, END)];
+    // Each message is repeated after all others.
+    let events = [0, 4000].into_iter().flat_map(|delay_ms| {
+        messages.map(|(time_ms, kind)| {
+            let event = create_event((time_ms, time_ms), &[(7, kind, 0)]);
+            (time_ms + delay_ms, event)
+        })
+    });
+    assert_eq!(
+        run_with_events(&[create_encoder("A", "g1", 0..16_000)], events.collect()),
+        "Out(7)@4 In(7)@5#1 Out(7)@6 In(7)@7#3"
+    );
+}
