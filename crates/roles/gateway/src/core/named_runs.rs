@@ -256,16 +256,11 @@ impl NamedRuns {
     ) -> Option<(String, i64)> {
         let (current, _) = self.get_source(name, &info.track);
         let track = sources.find_track(&current, &info.track);
-        let NamedRun {
-            sections,
-            generations,
-            ..
-        } = self.get_run(name, context.now_us);
-        let may_have_two_encoders = (sections.values())
-            .any(|section| section.is_repeated || section.is_ambiguous || section.has_conflict);
+        let run = self.get_run(name, context.now_us);
         let placement = track.map_or(Placement::Newest, |track| {
-            track.place_fragment(info, may_have_two_encoders)
+            track.place_fragment(info, run.may_have_two_encoders())
         });
+        let generations = &mut run.generations;
         let span = generations.assign_fragment(&info.track, order, placement, context)?;
         self.is_changed |= generations.take_change();
         self.has_progress = true;
@@ -323,6 +318,12 @@ impl NamedRuns {
     pub fn has_conflict(&self, name: &str, track: &str) -> bool {
         let section = self.runs.get(name).and_then(|run| run.sections.get(track));
         section.is_some_and(|section| section.has_conflict)
+    }
+
+    /// Whether `source` is a generation of a run, and nothing suggests a second encoder under its name.
+    pub fn has_one_encoder(&self, source: &str) -> bool {
+        (self.find_generation(source))
+            .is_some_and(|(name, _)| !self.runs[name].may_have_two_encoders())
     }
 
     pub fn has_ambiguous_section(&self) -> bool {
@@ -398,6 +399,11 @@ impl NamedRuns {
 }
 
 impl NamedRun {
+    fn may_have_two_encoders(&self) -> bool {
+        (self.sections.values())
+            .any(|section| section.is_repeated || section.is_ambiguous || section.has_conflict)
+    }
+
     fn find_location(&self, track: &str) -> Option<SectionFile> {
         Some(self.sections.get(track)?.location.clone())
     }

@@ -210,6 +210,7 @@ impl Position {
         // The spool has later fragments than a position that an earlier process has stored. The next
         // one can overlap it.
         let is_outdated = placement != Placement::Newest
+            && !(self.is_live && self.count_segments(order) > Some(1))
             && order.start_us >= (self.end_us - MAX_OVERLAP_US).max(self.start_us + 1);
         let is_ordered =
             !self.has_unordered_numbers && order.sequence_number > self.sequence_number;

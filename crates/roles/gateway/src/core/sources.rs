@@ -218,6 +218,14 @@ impl Sources {
                     Err(Mismatch::OtherGeneration(order)) => {
                         misplaced = track.get_head().map(|id| (id, order));
                     }
+                    Err(Mismatch::OtherSamples)
+                        if let Some(id) = track.get_head()
+                            && let info = &self.spool.get_fragment(id).info
+                            && uploader.may_follow_missed_step(track, info)
+                            && runs.has_one_encoder(&info.source) =>
+                    {
+                        misplaced = Some((id, Ordering::Greater));
+                    }
                     Err(mismatch) => {
                         let ids = detach_mismatch(track, &self.spool, mismatch);
                         mismatches.push((ids, mismatch, source.deleted_at_us));

@@ -245,6 +245,18 @@ impl Track {
         Some(self.history.values().next_back()?.end_us)
     }
 
+    /// Whether the numbers show that media is missing between the fragments that have left the spool and `head`.
+    pub fn follows_missing_media(&self, head: &FragmentInfo) -> bool {
+        let mut known = self.history.values();
+        let stored = known.rfind(|known| !self.pending_ids.contains(&known.id));
+        stored.is_some_and(|stored| {
+            let segments = stored.segment_number.zip(head.segment_number);
+            stored.end_us < head.start_us
+                && (segments.is_some_and(|(own, later)| later.saturating_sub(own) > 1)
+                    || head.sequence_number.saturating_sub(stored.sequence_number) > 1)
+        })
+    }
+
     /// Returns the last fragment that starts before `time_us`.
     pub fn find_predecessor(&self, time_us: i64) -> Option<&KnownFragment> {
         Some(self.history.range(..time_us).next_back()?.1)

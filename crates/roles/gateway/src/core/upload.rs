@@ -7,7 +7,7 @@ use std::{cmp::Ordering, ops::Range};
 
 use bytes::Bytes;
 use livetier_cmaf::Fragment;
-use livetier_sequencer::sources::{Fingerprint, TrackAppend, TrackStatus};
+use livetier_sequencer::sources::{Fingerprint, Numbering, TrackAppend, TrackStatus};
 
 use livetier_timeline::{InitId, MAX_PART_BYTES};
 
@@ -136,6 +136,29 @@ impl Uploader {
     pub fn find_passed_time_us(&self) -> Option<i64> {
         let backfill = self.backfill.filter(|backfill| backfill.is_overdue)?;
         Some(backfill.recording_end_us)
+    }
+
+    /// Whether the head `info` of `track`, for whose time the recording has other samples, has higher numbers than
+    /// a later fragment there, or follows missing media. The gateway can then have missed a step back.
+    pub fn may_follow_missed_step(&self, track: &Track, info: &FragmentInfo) -> bool {
+        let Some((status, _)) = &self.status else {
+            return false;
+        };
+        let Some(Numbering {
+            last, is_unordered, ..
+        }) = status.numbering
+        else {
+            return false;
+        };
+        let is_newer = !is_unordered
+            && info.start_us <= last.start_us
+            && last.segment_number.is_some() == info.segment_number.is_some()
+            && (last.segment_number, last.sequence_number)
+                < (info.segment_number, info.sequence_number);
+        is_stored(status, info.start_us)
+            && Some(last.shift_us) == info.shift_us
+            && info.generation_change != Some(Ordering::Less)
+            && (is_newer || track.follows_missing_media(info))
     }
 
     pub fn handle_reply(&mut self, result: Result<TrackStatus, CallError>, running_us: i64) {

@@ -3,6 +3,7 @@
 mod confirmation;
 mod sections;
 mod steps;
+mod two_gateways;
 
 use std::collections::HashSet;
 
