@@ -143,6 +143,11 @@ impl Spool {
         Ok((spool, files.corrupt_count))
     }
 
+    /// Returns the number of files whose index was read from its copy.
+    pub fn count_repaired_files(&self) -> usize {
+        (self.files.values().filter(|file| file.index.is_copy)).count()
+    }
+
     /// Adds the fragments of a file that an earlier process has written.
     pub fn insert_stored_file(&mut self, name: &str, index: FileIndex) {
         let mut file = SpoolFile::new(index, FileState::Idle);

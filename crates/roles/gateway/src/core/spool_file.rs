@@ -24,6 +24,9 @@ const MAX_FILE_BYTES: usize = 4 << 20;
 #[serde(default)]
 pub(crate) struct FileIndex {
     pub entries: Vec<FileEntry>,
+    /// The header is corrupt, so the index comes from its copy.
+    #[serde(skip)]
+    pub is_copy: bool,
     /// Present if the file is a part of format version 1 or 2, which has no index of its own.
     #[serde(skip)]
     old_section: Option<Arc<InitSection>>,
@@ -57,7 +60,10 @@ impl FileIndex {
             Err(error) if disk::is_corruption(&error) => {
                 tracing::warn!(name, %error, "reading the copy of a spool file's index");
                 let bytes = disk.read_file(name)?;
-                disk::decode_value(&bytes[find_last_line(&bytes)..])
+                Ok(Self {
+                    is_copy: true,
+                    ..disk::decode_value(&bytes[find_last_line(&bytes)..])?
+                })
             }
             result => result,
         }
@@ -82,6 +88,7 @@ impl FileIndex {
         Self {
             entries: entries.collect(),
             old_section: Some(init),
+            is_copy: false,
         }
     }
 
@@ -107,7 +114,7 @@ impl FileIndex {
         });
         let slice_payload = |range: Range<usize>, hash: Option<u64>| {
             let bytes = payload.get(range)?;
-            (is_intact || hash == Some(disk::compute_hash([bytes])))
+            (is_intact || hash.is_none_or(|hash| hash == disk::compute_hash([bytes])))
                 .then(|| payload.slice_ref(bytes))
         };
         let mut inits = BTreeMap::new();
@@ -124,7 +131,33 @@ impl FileIndex {
             let fragment = Arc::new(fragment.ok()?);
             Some((entry.id, Media { init, fragment }))
         });
-        fragments.collect()
+        let fragments = fragments.collect();
+        match is_intact || self.entries.iter().all(|entry| entry.hashes.is_some()) {
+            true => fragments,
+            false => self.select_intact_fragments(fragments),
+        }
+    }
+
+    /// Takes the readable `fragments` of a corrupt file of release 0.3.0, which has hashes only of their
+    /// samples. Returns none unless those locate the corruption, which can otherwise be in any header.
+    fn select_intact_fragments(
+        &self,
+        mut fragments: BTreeMap<FragmentId, Media>,
+    ) -> BTreeMap<FragmentId, Media> {
+        let mut has_corrupt_samples = false;
+        for FileEntry { id, info, .. } in &self.entries {
+            match fragments.get(id).map(FragmentInfo::describe_media) {
+                Some(read) if (read.start_us, read.end_us) == (info.start_us, info.end_us) => {
+                    if read.hash != info.hash {
+                        has_corrupt_samples = true;
+                        fragments.remove(id);
+                    }
+                }
+                _ => return BTreeMap::new(),
+            }
+        }
+        fragments.retain(|_, _| has_corrupt_samples);
+        fragments
     }
 
     fn count_media_bytes(&self) -> usize {

@@ -120,6 +120,12 @@ impl Stream {
             let message = format!("the fragments of {corrupt_count} corrupt spool files are lost");
             stream.report_failure(FailureReason::Storage.with_message(message));
         }
+        if let repaired_count @ 1.. = stream.sources.spool.count_repaired_files() {
+            let message = format!(
+                "{repaired_count} spool files have a corrupt header, and were read by the copy of their index; check the disk"
+            );
+            stream.report_failure(FailureReason::Storage.with_message(message));
+        }
         stream.handle_timeout(time);
         Ok(stream)
     }

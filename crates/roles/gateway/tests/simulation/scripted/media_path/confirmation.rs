@@ -93,6 +93,7 @@ fn flipped_bit_anywhere_in_a_spool_file_costs_at_most_one_fragment() {
         panic!("the fragments must share a file");
     };
     let content = fixture.disk.read_file(name).unwrap();
+    let header_end = content.iter().position(|&byte| byte == b'\n').unwrap();
     let is_tested = |&offset: &usize| offset % 13 == 0 || content[offset] == b'\n';
     for offset in (0..content.len()).filter(is_tested) {
         let (mut bytes, mut restarted) = (content.to_vec(), Fixture::start());
@@ -102,8 +103,46 @@ fn flipped_bit_anywhere_in_a_spool_file_costs_at_most_one_fragment() {
         restarted.restart_gateway();
         restarted.advance_time(4 * SECOND_US);
         let (parts, mut reports) = (restarted.list_video_parts(), restarted.reports.iter());
-        let has_loss = reports.any(|failure| failure.reason == FailureReason::Storage);
+        let report = reports.find(|failure| failure.reason == FailureReason::Storage);
+        let is_repair = report.is_some_and(|failure| failure.message.contains("corrupt header"));
+        let has_loss = report.is_some() && !is_repair;
         assert_eq!(parts.len(), 3 - usize::from(has_loss), "offset {offset}");
+        assert_eq!(is_repair, offset <= header_end, "offset {offset}");
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_sample_of_a_file_of_release_0_3_0_costs_only_its_fragment() {
+    let mut fixture = Fixture::start();
+    fixture.is_reachable = false;
+    fixture.send_video(0..30).unwrap();
+    let name = &fixture.list_media_files()[0];
+    let content = fixture.disk.read_file(name).unwrap();
+    let header_end = content.iter().position(|&byte| byte == b'\n').unwrap();
+    // That release has stored no hashes of fragments.
+    let header = std::str::from_utf8(&content[..header_end]).unwrap();
+    let header = header.replace("\"hashes\"", "\"unused\"");
+    let (fields, trailer) = header.rsplit_once(',').unwrap();
+    let (key, _) = trailer.split_once(':').unwrap();
+    let hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, fields.as_bytes());
+    let header = format!("{fields},{key}:\"{hash:016x}\"}}");
+    let find_second = |kind: &[u8]| {
+        let mut offsets = (header_end..content.len()).filter(|&at| content[at..].starts_with(kind));
+        offsets.nth(1).unwrap()
+    };
+    for (offset, expected) in [
+        (find_second(b"mdat") + 12, &[0..10, 20..30][..]),
+        // Nothing locates a flipped bit in a header, so no fragment is known to be intact.
+        (find_second(b"mfhd") + 11, &[]),
+    ] {
+        let mut bytes = [header.as_bytes(), &content[header_end..]].concat();
+        bytes[offset] ^= 1;
+        let mut restarted = Fixture::start();
+        restarted.disk = fixture.disk.clone();
+        restarted.disk.write_file(name, &[bytes.into()]).unwrap();
+        restarted.restart_gateway();
+        restarted.advance_time(4 * SECOND_US);
+        assert_eq!(restarted.list_video_parts(), expected);
     }
 }
 
