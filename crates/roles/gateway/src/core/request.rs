@@ -140,7 +140,7 @@ impl Request {
                     return None;
                 }
                 Item::Init(_) => {
-                    let result = self.handle_section(bytes, target);
+                    let result = self.handle_section(bytes, arrived_at_us, target);
                     target
                         .runs
                         .record_section_result(&self.file, result.as_ref().err());
@@ -262,7 +262,12 @@ impl Request {
         Ok(())
     }
 
-    fn handle_section(&mut self, bytes: &Bytes, target: &mut Target) -> Result<(), Failure> {
+    fn handle_section(
+        &mut self,
+        bytes: &Bytes,
+        arrived_at_us: i64,
+        target: &mut Target,
+    ) -> Result<(), Failure> {
         let (init, context) = (InitSection::parse(bytes)?, target.context);
         let is_repeated =
             (self.run.as_ref()).is_some_and(|run| target.runs.named.has_section(run, &init));
@@ -286,7 +291,7 @@ impl Request {
             (target.runs.fixed).handle_section(
                 self.id,
                 (&self.file, has_media),
-                init,
+                (init, arrived_at_us),
                 &context.to_fixed_url(),
             )?;
         }

@@ -35,6 +35,14 @@ impl<'a> Evidence<'a> {
                 if !fits.iter().any(|fit| self.has_same_input(fit, repeated)) =>
             {
                 self.wait_for_rivals(match fits[..] {
+                    // A late copy can be on time for a sender that has stopped.
+                    [fit]
+                        if fit.is_punctual()
+                            && fit.relation != Relation::Continues
+                            && !fit.sender.is_refused() =>
+                    {
+                        Decision::Refuse(vec![fit.id])
+                    }
                     [fit] if fit.is_punctual() => self.decide_for_sender(fit, &sections),
                     _ => Decision::Refuse(Vec::new()),
                 })
@@ -46,6 +54,7 @@ impl<'a> Evidence<'a> {
                 None => self.decide_between_senders(&fits, &sections),
             },
         };
+        let decision = self.check_decision(decision, &sections);
         match self.is_resuming {
             true => (self.wait_after_arrival(JITTER_US, decision), ids),
             false => (decision, ids),
@@ -185,7 +194,8 @@ impl<'a> Evidence<'a> {
             let has_same_duration = requests.any(|other| {
                 (other.get_duration_us() - fit.position.get_duration_us()).abs() <= JITTER_US / 10
             });
-            (fit.relation != Relation::Continues, !has_same_duration)
+            let run = fit.sender.run.unwrap_or(Id::MAX);
+            (fit.relation != Relation::Continues, !has_same_duration, run)
         });
         let is_unique = fits[..fits.len() - 1].iter().all(is_interchangeable);
         previous.or(oldest.filter(|_| is_unique)).copied()
@@ -221,6 +231,7 @@ impl<'a> Evidence<'a> {
             _ if self.is_contested() => self.refuse(fits, sections),
             [fit]
                 if !fit.is_late()
+                    && !fit.is_early
                     && !self.is_overtaken(fit)
                     && state
                         .has_manifest_after(fit.sender, arrived_us - state.target_duration_us) =>

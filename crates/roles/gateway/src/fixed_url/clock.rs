@@ -62,6 +62,11 @@ impl Clock {
         punctual_us.or(delays_us.max()).unwrap_or(delay_us)
     }
 
+    /// Whether the sender runs in real time, and its accepted media predicts `arrival`.
+    pub fn is_on_schedule(&self, arrival: Arrival) -> bool {
+        self.is_steady && arrival.measure_delay_us(self.reference).abs() <= JITTER_US
+    }
+
     /// Whether a request that arrived at `at_us` has preceded the sender's fastest one, so that the two
     /// are not one burst.
     pub fn is_overtaken(&self, at_us: i64) -> bool {

@@ -87,11 +87,17 @@ impl<'a> Evidence<'a> {
                 // An early request of one sender is no less likely than a late one of another.
                 let has_punctual = (fits.clone())
                     .any(|fit| fit.is_possible() && !fit.is_early && fit.is_punctual());
+                let is_explained = fits.clone().any(|fit| {
+                    fit.is_possible() && fit.is_punctual() && fit.relation == Relation::Continues
+                });
                 let is_timely = |fit: &&Fit| {
+                    let is_continued = fit.relation == Relation::Continues;
+                    let is_near = -fit.delay_us <= self.state.get_wait_us();
+                    // The only request of a sender without a section can have been late.
+                    let has_no_pace = fit.sender.section.is_none() && !fit.sender.is_steady();
                     !fit.is_early
-                        || (!has_punctual
-                            && (fit.relation == Relation::Continues
-                                || -fit.delay_us <= self.state.get_wait_us()))
+                        || (!has_punctual && (is_continued || is_near))
+                        || (is_near && (has_no_pace || (is_continued && !is_explained)))
                 };
                 fits.filter(|fit| fit.is_possible())
                     .filter(is_timely)
@@ -145,6 +151,7 @@ impl<'a> Evidence<'a> {
             return true;
         }
         let is_foreign = |fit: &&Fit| is_exact(fit) && !other.punctual_senders.contains(&fit.id);
+        let delay_us = request.get_arrival().measure_delay_us(other.get_arrival());
         let is_related = match other.fits_media {
             _ if !other.punctual_senders.is_empty() && fits.iter().any(is_foreign) => false,
             _ if (other.arrived_us - request.arrived_us).abs() <= BATCH_US
@@ -152,10 +159,14 @@ impl<'a> Evidence<'a> {
             {
                 true
             }
-            true => fits.iter().any(|fit| other.candidates.contains(&fit.id)),
+            true => {
+                fits.iter().any(|fit| other.candidates.contains(&fit.id))
+                    || (request.follows_in_real_time(other) && !fits.iter().any(is_exact))
+            }
             false if request.estimate_age_us() == 0 && self.fragment.sequence_number == 1 => false,
             false => {
                 request.follows_in_real_time(other)
+                    || (other.candidates.is_empty() && delay_us.abs() <= self.state.get_wait_us())
                     || (!fits.iter().any(is_exact)
                         && (other.candidates.is_empty()
                             || other.arrived_us + JITTER_US >= request.arrived_us
@@ -201,6 +212,16 @@ impl<'a> Evidence<'a> {
     /// running, or all if it is on time for none, or if a second encoder is in step with its own.
     pub fn refuse(&self, fits: &[&Fit], sections: &[Section]) -> Decision {
         let (request, is_in_step) = (self.request, self.is_in_step());
+        // The delay of a request that fits one sender must not become that of another which it is ahead of.
+        let is_explained = fits.iter().any(|fit| {
+            fit.is_on_schedule
+                || (fit.relation == Relation::Continues
+                    && fit.delay_us.abs() <= self.state.get_wait_us())
+        });
+        let fits = Vec::from_iter(
+            (fits.iter().copied())
+                .filter(|fit| !(is_explained && fit.is_ahead() && !fit.sender.is_refused())),
+        );
         // Epoch timestamps are on time for a run that has stopped too.
         let is_replaced = |fit: &Fit| {
             fit.position.has_epoch_time()
@@ -232,12 +253,14 @@ impl<'a> Evidence<'a> {
             .filter(|(_, section)| is_in_step || fits.is_empty() || self.may_start_with(section));
         let candidates =
             Vec::from_iter((fits.iter().map(|fit| fit.id)).chain(sections.map(|(id, _)| *id)));
-        let is_steady =
-            |id: &Id| (self.state.senders[id].clock.as_ref()).is_some_and(|clock| clock.is_steady);
+        let is_steady = |id: &Id| self.state.senders[id].is_steady();
         // Of two encoders that start in step with one section, the other has not been seen.
         let lacks_section =
             is_in_step && matches!(punctual[..], [id] if self.state.senders[&id].is_unused());
-        match lacks_section || (punctual.is_empty() && candidates.iter().any(is_steady)) {
+        let is_ahead = |fit: &&Fit| fit.is_ahead() && (fit.is_early || !fit.sender.is_refused());
+        let is_unexplained = (punctual.is_empty() && candidates.iter().any(is_steady))
+            || (!fits.is_empty() && fits.iter().all(is_ahead));
+        match lacks_section || is_unexplained {
             true => Decision::RefuseUnknown {
                 candidates,
                 doubtful: Vec::new(),

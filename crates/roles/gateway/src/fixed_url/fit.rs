@@ -27,6 +27,8 @@ pub(super) struct Request {
     /// How much earlier the least delayed of the following fragments has arrived, and the media time up to it.
     pub lead_us: i64,
     pub burst_us: i64,
+    /// The end of its newest fragment.
+    pub received_end_us: i64,
     /// How much less delayed the requests are that wait behind it, or its own refused copy.
     pub backlog_us: i64,
     /// How long the senders that it fits have run, at least.
@@ -36,6 +38,8 @@ pub(super) struct Request {
     /// The senders for which it is on time, and those for which another waiting request is.
     pub punctual_senders: Vec<Id>,
     pub busy_senders: Vec<Id>,
+    /// What its refusal adds to the `drift_count` of each sender.
+    pub drifting_senders: Vec<(Id, u32)>,
     /// A sender has had its samples.
     pub is_repetition: bool,
     /// One of `candidates` has sent media, or may have.
@@ -61,6 +65,8 @@ pub(super) struct Fit<'a> {
     /// The sender cannot have produced the fragment yet.
     pub is_early: bool,
     pub is_expired: bool,
+    /// Unlike `delay_us`, this ignores the delays of refused requests.
+    pub is_on_schedule: bool,
 }
 
 /// Returns the first fragment that `bytes` gives with `init`, or `None` if it has no samples.
@@ -220,8 +226,9 @@ impl<'a> Fit<'a> {
                 && other.sent_us + JITTER_US > sender.sent_us
                 && !(other.is_unused() && other.has_section_of(sender))
         });
-        let is_expired =
-            has_successor && idle_us.max(silence_us.min(delay_us)) > state.get_expiry_us();
+        let is_expired = has_successor
+            && !state.has_manifest_after(sender, request.arrived_us - state.get_wait_us())
+            && idle_us.max(silence_us.min(delay_us)) > state.get_expiry_us();
         Some(Self {
             id,
             sender,
@@ -231,6 +238,7 @@ impl<'a> Fit<'a> {
             delay_us,
             is_early: delay_us < -JITTER_US && !may_be_burst && has_clock,
             is_expired: is_expired || sender.is_stopped,
+            is_on_schedule: clock.is_some_and(|clock| clock.is_on_schedule(arrival)),
         })
     }
 
@@ -246,6 +254,16 @@ impl<'a> Fit<'a> {
 
     pub fn is_punctual(&self) -> bool {
         self.delay_us.abs() <= JITTER_US
+    }
+
+    /// Whether the request is faster than its sender has been, and skips media. A burst arrives in order.
+    pub fn is_ahead(&self) -> bool {
+        self.delay_us < -JITTER_US && self.relation == Relation::Skips && self.sender.run.is_some()
+    }
+
+    /// Whether the request is a little too early for a sender whose latest ones were refused.
+    pub fn is_slightly_early(&self) -> bool {
+        self.sender.is_refused() && (-2 * JITTER_US..-JITTER_US).contains(&self.delay_us)
     }
 
     pub fn is_late(&self) -> bool {

@@ -73,6 +73,15 @@ impl State {
                 {
                     Group::New
                 }
+                // The track can be that of a second encoder.
+                Some(..0 | 1..)
+                    if self.runs.keys().any(|&other| {
+                        other != run
+                            && self.get_run_sent_us(other) >= opened_us - self.get_expiry_us()
+                    }) =>
+                {
+                    Group::New
+                }
                 Some(shift_us) => Group::Existing { run, shift_us },
                 None => Group::New,
             },

@@ -2,12 +2,13 @@
 //!
 //! Each track has its senders (`state`), which are known by a section, by media, or by both. `fit` compares
 //! a request with the `timeline` and the `clock` of each, and `evidence` collects its candidates.
-//! `assignment`, `sections` and `unseen` decide which one has sent it, and `outcomes` applies that.
+//! `assignment`, `sections` and `unseen` decide which one has sent it, `doubts` checks that, and `outcomes` applies it.
 //! `grouping` decides which senders form a run. A request that several senders can have sent is refused.
 //! docs/encoders.md lists the sequences of requests that no rule can tell apart.
 
 mod assignment;
 mod clock;
+mod doubts;
 mod evidence;
 mod fit;
 mod grouping;
@@ -149,11 +150,12 @@ impl FixedUrlRuns {
         self.is_changed |= self.state.handle_manifest(file, bytes);
     }
 
+    /// `arrived_at_us` precedes the call if the section has waited for the rest of its request.
     pub fn handle_section(
         &mut self,
         id: u64,
         (file, has_media): (&str, bool),
-        init: InitSection,
+        (init, arrived_at_us): (InitSection, i64),
         context: &Context,
     ) -> Result<(), Failure> {
         self.advance_clock(context);
@@ -183,8 +185,10 @@ impl FixedUrlRuns {
         for id in Vec::from_iter(obsolete.map(|(id, _)| id)) {
             self.state.senders.remove(&id);
         }
-        let sender = self.state.add_sender(&track, Some(init), context.now_us);
-        self.state.get_sender_mut(sender).request = Some(id);
+        let sender = self.state.add_sender(&track, Some(init), arrived_at_us);
+        let sender = self.state.get_sender_mut(sender);
+        sender.opened_us -= context.now_us - arrived_at_us;
+        sender.request = Some(id);
         self.remove_excess_state(&track);
         self.is_changed = true;
         Ok(())
@@ -388,16 +392,18 @@ impl FixedUrlRuns {
             Some(read_fragment(bytes, init).map(|fragment| (fragment.unwrap_or_default(), init)))
         });
         let Some((fragment, init)) = results.reduce(Result::or).transpose()? else {
+            request.drifting_senders.clear();
             return Ok((state.decide_unreadable_request(request), false));
         };
         let position = *(request.position)
             .get_or_insert_with(|| Position::new(&fragment, request.segment_number));
-        if let Ok(Some(latest)) = read_fragment(latest_bytes, init)
-            && (1..=2 * state.get_expiry_us()).contains(&(latest.end_us - fragment.end_us))
-        {
+        let latest = read_fragment(latest_bytes, init).ok().flatten();
+        let following_us = latest.map_or(0, |latest| latest.end_us - fragment.end_us);
+        request.received_end_us = position.end_us + following_us;
+        if (1..=2 * state.get_expiry_us()).contains(&following_us) {
             request.record_arrival(Arrival {
                 at_us: latest_at_us,
-                end_us: position.end_us + (latest.end_us - fragment.end_us),
+                end_us: request.received_end_us,
             });
         }
 
@@ -438,12 +444,14 @@ impl FixedUrlRuns {
             .filter(|fit| fit.relation == Relation::Repeats && fit.sender.section.is_none());
         let retry_delay_us = retried.map(|fit| fit.delay_us).fold(0, i64::max);
         let waiting = evidence.others.iter().filter(|other| other.is_waiting);
+        let drifting_senders = evidence.list_drifting_senders();
         (request.punctual_senders, request.busy_senders) = (
             punctual.map(|fit| fit.id).collect(),
             waiting
                 .flat_map(|other| other.punctual_senders.clone())
                 .collect(),
         );
+        request.drifting_senders = drifting_senders;
         request.is_repetition =
             is_repetition && candidates.iter().all(|id| state.senders[id].is_unused());
         request.fits_media = candidates.iter().any(|id| !state.senders[id].is_unused());
@@ -477,7 +485,7 @@ impl FixedUrlRuns {
                 (request.sender, request.is_starting) = (Some(id), true);
                 let sender = self.state.get_sender_mut(id);
                 (sender.is_observed, sender.refused_since_us) = (true, None);
-sender.has_unknown_shift = false;
+                (sender.has_unknown_shift, sender.drift_count) = (false, 0);
                 self.is_changed |= sender.section_start_us == Some(sender.timeline.last.end_us);
                 let (run, init) = (sender.run.zip(sender.get_init().cloned()))
                     .expect("only a sender with a section and a run accepts a request");

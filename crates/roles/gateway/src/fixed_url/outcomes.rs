@@ -2,6 +2,7 @@
 
 use super::{
     clock::{Arrival, Clock, JITTER_US},
+    doubts::MAX_DRIFT_COUNT,
     fit::Request,
     grouping::Group,
     state::{Id, Sender, State},
@@ -71,6 +72,16 @@ impl State {
         process_id: u64,
     ) -> Outcome {
         let track = request.track.as_deref().unwrap_or_default();
+        for &(id, increment) in &request.drifting_senders {
+            let drift_count = &mut self.get_sender_mut(id).drift_count;
+            *drift_count = match &decision {
+                Decision::Refuse(_) => (*drift_count + increment).min(MAX_DRIFT_COUNT),
+                Decision::RefuseUnknown { candidates, .. } if !candidates.is_empty() => {
+                    MAX_DRIFT_COUNT
+                }
+                _ => *drift_count,
+            };
+        }
         match decision {
             Decision::Join(id) => self.start_sender(id, request, process_id),
             Decision::JoinByManifest(id) => {
@@ -216,6 +227,14 @@ impl State {
             sender.timeline.last.segment_number = request.segment_number;
             return self.record_activity(id, request.arrived_us, 0);
         };
+        // The request that contests one on schedule is another encoder's.
+        if is_contested
+            && request.drifting_senders.is_empty()
+            && (sender.clock.as_ref())
+                .is_some_and(|clock| clock.is_on_schedule(request.get_arrival()))
+        {
+            sender.drift_count = 0;
+        }
         sender.is_disputed |= sender.is_pending()
             && sender
                 .refusals

@@ -79,6 +79,8 @@ pub(super) struct Sender {
     /// The latest refused requests that it may have sent.
     #[serde(skip)]
     pub refusals: Vec<Position>,
+    /// Rises with each refusal since its latest accepted request that was on time for no sender, or for several.
+    pub drift_count: u32,
     /// Two encoders have sent requests that can be its own, and its section can be that of either.
     pub is_disputed: bool,
     /// An MPD or a later section has shown that another sender continues the track.
@@ -221,6 +223,15 @@ impl Sender {
     /// Whether it has a section, and no request has been accepted for it.
     pub fn is_pending(&self) -> bool {
         self.section.is_some() && self.run.is_none()
+    }
+
+    /// Whether a request that it may have sent was refused since its latest accepted one.
+    pub fn is_refused(&self) -> bool {
+        self.refused_since_us.is_some()
+    }
+
+    pub fn is_steady(&self) -> bool {
+        self.clock.as_ref().is_some_and(|clock| clock.is_steady)
     }
 
     /// Whether only its section has arrived.

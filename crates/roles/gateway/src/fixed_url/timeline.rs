@@ -145,6 +145,10 @@ impl Timeline {
         self.ranges.is_empty()
     }
 
+    pub fn starts_at(&self, time_us: i64) -> bool {
+        (self.first.start_us - time_us).abs() <= ROUNDING_US
+    }
+
     /// Requests overtake each other by at most `reorder_us` of media.
     pub fn classify_fragment(&self, position: &Position, reorder_us: i64) -> Relation {
         let (start_us, distance_us) = (position.start_us, position.start_us - self.last.end_us);

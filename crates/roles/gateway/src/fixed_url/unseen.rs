@@ -96,8 +96,14 @@ impl Evidence<'_> {
             let is_known = match fit.numbering {
                 Numbering::Consistent => true,
                 Numbering::Foreign => false,
+                Numbering::Irregular
+                    if fit.position.start_us < fit.sender.timeline.first.start_us =>
+                {
+                    false
+                }
                 Numbering::Irregular => {
-                    !(fit.position.has_epoch_time() && self.follows_downtime(fit))
+                    !(fit.position.has_epoch_time()
+                        && (fit.is_expired || self.follows_downtime(fit)))
                 }
                 Numbering::Contradictory => {
                     let timeline = &fit.sender.timeline;
@@ -114,6 +120,7 @@ impl Evidence<'_> {
             };
             fit.is_lacking()
                 && !(fit.sender.is_stopped && fit.sender.is_pending())
+                && !(fit.is_expired && fit.is_early)
                 && is_known
                 && (!is_far_ahead(fit)
                     || (!fit.is_expired

@@ -403,6 +403,19 @@ fn requests_in_doubt_at_a_fixed_url_stay_refused() {
     ]);
 }
 
+/// `journal/bugs/g4-doubts.md` gives the cause of each.
+#[test]
+fn request_with_one_candidate_left_is_refused_if_another_was_excluded_by_a_guess() {
+    assert_safety_at_a_fixed_url(&[
+        4230, 48_287, 7_000_821, 7_002_818, 7_006_057, 7_006_083, 7_006_733, 9_001_689, 9_002_578,
+        9_003_242, 9_003_489, 9_003_650, 9_003_784, 9_004_314, 9_004_499, 9_004_674, 9_004_949,
+        9_005_214, 9_005_295, 9_007_650, 9_013_155, 9_014_675, 10_002_865, 10_004_074, 10_005_958,
+        10_007_995, 10_008_127, 10_011_146, 10_015_838, 10_029_298, 11_011_218, 11_016_893,
+        11_025_843, 11_047_578, 11_049_008, 11_059_493, 12_001_766, 12_016_485, 12_021_347,
+        12_031_334, 12_034_584,
+    ]);
+}
+
 /// In each, the tracks of a run begin in different sources.
 #[test]
 fn all_tracks_of_an_encoder_at_a_fixed_url_are_published_in_the_end() {
@@ -427,7 +440,9 @@ fn copies_of_a_run_on_two_gateways_repeat_nothing() {
 #[ignore = "some of these seeds give wrong or repeated media: see G4 in docs/known-issues.md"]
 fn known_failures_at_a_fixed_url_confuse_no_runs() {
     assert_safety_at_a_fixed_url(&[
-        4230, 48_287, 7_000_821, 7_002_818, 7_006_057, 7_006_083, 7_006_733,
+        10_007_351, 11_003_876, 11_007_220, 11_007_726, 11_028_760, 11_034_985, 11_046_000,
+        11_047_403, 11_052_494, 12_008_124, 12_009_053, 12_013_423, 12_027_044, 12_030_772,
+        12_032_672, 12_033_193, 12_038_755, 12_043_683, 12_045_053, 12_047_394, 12_057_517,
     ]);
 }
 

@@ -267,7 +267,7 @@ pub fn deliver_uploads(
             {
                 match item {
                     Item::Section(init) => runs
-                        .handle_section(*id, (&upload.file, true), init, &context)
+                        .handle_section(*id, (&upload.file, true), (init, context.now_us), &context)
                         .unwrap(),
                     Item::Manifest(text) => {
                         runs.handle_manifest(&upload.file, text.as_bytes(), &context)

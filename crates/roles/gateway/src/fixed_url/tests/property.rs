@@ -69,3 +69,61 @@ fn no_segment_gets_the_section_of_another_encoder() {
     );
     assert!(10 * refusal_count < request_count);
 }
+
+/// A restart with a burst, or a second encoder, on a machine that stalls the gateway and slows each encoder.
+fn create_overloaded_uploads(seed: u64) -> Vec<Upload> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (has_manifest, is_restart) = (random.random(), random.random());
+    let (first, second) = match is_restart {
+        true => (
+            Encoder::new('a', 0, 2),
+            Encoder {
+                burst_ms: random.random_range(4000..5000),
+                ..Encoder::new('b', 4200, 8)
+            },
+        ),
+        false => (
+            Encoder::new('a', 0, 16),
+            Encoder::new('b', random.random_range(3000..6000), 12),
+        ),
+    };
+    let mut uploads = Vec::new();
+    for encoder in [first, second] {
+        // The encoder falls behind by up to a half of its running time, and then catches up.
+        let (start_ms, slow_ms) = (encoder.start_ms, random.random_range(2000..10_000));
+        let slowdown = if is_restart {
+            0.0
+        } else {
+            random.random_range(0.0..0.5)
+        };
+        let mut own = Encoder {
+            has_manifest,
+            ..encoder
+        }
+        .list_uploads();
+        for (time_ms, _) in own.iter_mut().flat_map(|upload| &mut upload.items) {
+            let behind_ms = slow_ms - (*time_ms - start_ms - slow_ms).abs();
+            *time_ms += (behind_ms.max(0) as f64 * slowdown) as i64;
+        }
+        uploads.extend(own);
+    }
+    let mut stall_ends_ms = vec![0];
+    while let Some(&end_ms @ ..60_000) = stall_ends_ms.last() {
+        stall_ends_ms.push(end_ms + random.random_range(20..900));
+    }
+    for (time_ms, _) in uploads.iter_mut().flat_map(|upload| &mut upload.items) {
+        *time_ms = stall_ends_ms[stall_ends_ms.partition_point(|end_ms| end_ms < time_ms)];
+    }
+    uploads
+}
+
+#[test]
+fn overloaded_machine_gives_no_segment_the_section_of_another_encoder() {
+    let seed_count = std::env::var("LIVETIER_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    let texts = (0..seed_count).map(|seed| {
+        let (outcomes, _) = deliver_uploads(create_overloaded_uploads(seed), 0..0);
+        format!("seed={seed}: {}", format_outcomes(&outcomes, "video"))
+    });
+    let failures = Vec::from_iter(texts.filter(|text| text.contains('!')));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
