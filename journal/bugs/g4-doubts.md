@@ -9,7 +9,8 @@ followed right refusals: a timeout or an arrival time then removed the true send
 
 ## Causes
 
-The cost is the number of further refusals in a sweep of 41,600 requests of one encoder that restarts without any fault. Each was measured by switching off only that rule.
+The cost is the number of further refusals in a sweep of 41,600 requests of one encoder that restarts without any fault. Each was measured by switching off only that rule,
+before the last changes to the last one.
 
 | Cause | Seeds | Rule | Cost |
 |---|---|---|---|
@@ -25,15 +26,27 @@ The cost is the number of further refusals in a sweep of 41,600 requests of one 
 | A late copy of a long request's start became a new run | 9004314, 9004499, 9004674 | Refuse if it ends exactly there | 0 |
 | A section in a path with digits was dated by the fragment after it | 9003242 | Use its own arrival | 0 |
 | A second encoder's track was shifted into the first one's run | 12016485, 12031334 | It begins a run | 0 |
-| On overloaded cores, both encoders drifted while they were refused, until the true one seemed early or expired | The real programs | After such refusals only an MPD separates them. A run with an MPD does not expire. | About 400 |
+| On overloaded cores, both encoders drifted while they were refused, until the true one seemed early or expired | The real programs | After such refusals only an MPD separates them. A run with an MPD does not expire. | 450 |
 
 `request_with_one_candidate_left_is_refused_if_another_was_excluded_by_a_guess` has the seeds. `overloaded_machine_gives_no_segment_the_section_of_another_encoder` models the real trace:
 stalls of up to 0.9 s, and encoders that fall behind and catch up.
 
+## Results
+
+These are the seeds from 40,000,000 to 40,015,999, which no rule was debugged against.
+
+| | Taken for another run | Published after a deletion | Out of order, with the random planner | Confirmed samples |
+|---|---|---|---|---|
+| Before | 21 | 4 | 7 | 18,607,396 |
+| After | 7 | 0 | 5 | 18,308,384 |
+
+In the sweep without faults, a restart in real time after a run of at least 6 s still has no refusal. After a shorter run, 112 of 7,360 requests are refused (32 before).
+With a burst at the restart, 468 of 13,920 are refused after the longer runs (394), and 1,672 of 11,040 after the shorter ones (1,276).
+
 ## What failed
 
 Six further rules closed no seed that the others had not, and were removed. One asked whether another run lacked the track, and one never let a newer section expire.
-Preferring the sender with the nearest delay for two locked encoders halved the failures with the random planner, but ended the seamless continuation of the first run.
+Preferring the sender with the nearest delay for two locked encoders closed 4 of 8 known failures with the random planner, but ended the seamless continuation of the first run.
 
-Each round fixed most seeds that it had read, and the next sample had about half as many with other causes. Nearly all that remain have an encoder whose section the gateway has never had or has lost in a crash.
+Each round fixed most seeds that it had read, and the next sample had others: 16 and then 22 of about 10,000 seeds with two encoders on one gateway, against 16 of 5,000 at first. Most that remain have an encoder whose section the gateway has never had or has lost in a crash.
 The checker proves such a request ambiguous only if it is that encoder's first, so some of these may look like valid sequences too. That is not shown.
