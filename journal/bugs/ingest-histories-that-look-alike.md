@@ -17,3 +17,13 @@ after 4 s of silence and the gaps after 6 s, so they exempt somewhat more than t
 
 There is no such pair for the [known faults](../../docs/encoders.md#known-faults) of G4: the simulation proves and exempts the sequences that cannot be told apart, so those that
 fail could have been refused. KB10's remainder has one, which the [gateway's page](../../docs/gateway.md#requests-that-cannot-be-told-apart) gives.
+
+## A second look at these pairs
+
+| Bug | Could the gateway do better? |
+|---|---|
+| KB17 | An origin without a quorum could tell its last known codec. A majority that the gateway cannot reach may have deleted the stream since, so the pair stands. |
+| KB25 | A new source after a few refusals would publish the second history's run, which the deletion must stop. |
+| KB26 | A new source after a few refusals would give a reused name's second encoder the first one's section, if its own was lost. The variant with rising numbers and a missed step was a bug (RX3). |
+| KB27, with a burst | The pair above does not cover it. There is another: a burst ends within 0.3 s of the first encoder's timestamps, and then either encoder dies. The survivor's requests are the same. One segment is also refused where the first encoder continues a second one that has stopped less than 6 s ago, since that one's request can be late. |
+| KB59 | That run's audio and video get 412 at the same gateway, so its encoder must restart in any case. |
