@@ -507,6 +507,10 @@ fn verify_head(
             .any(|sample| (sample.decode_time, &sample.data) == (last.decode_time, &last.data));
         return (is_equal.then_some(Evidence::Verified)).ok_or(Mismatch::OtherSamples);
     }
+    // A fragment inside the previous sample's declared duration can be missing between two adjoining parts.
+    if info.previous_end_us > Some(info.last_sample_us) {
+        return Ok(Evidence::NeedsPart);
+    }
     let mut previous = head;
     for id in track.list_pending().skip(1) {
         let next = spool.get_fragment(id);

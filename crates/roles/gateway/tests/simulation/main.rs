@@ -161,7 +161,7 @@ fn sample_in_two_sources_of_a_run_is_published_once() {
 
 #[test]
 fn fragment_that_an_overlap_hides_is_not_confirmed_without_being_stored() {
-    assert_named_seeds_pass(&[4_000_005_705]);
+    assert_named_seeds_pass(&[4_000_005_705, 6_100_031_204]);
 }
 
 /// An overlap has delayed the decoding of the first sample after the switch.
@@ -398,6 +398,21 @@ fn known_failures_with_run_names_pass() {
         6_000_052_763,
         6_000_053_261,
         6_000_057_030,
+        6_100_006_307,
+        6_100_006_544,
+        6_100_007_312,
+        6_100_009_151,
+        6_100_011_642,
+        6_100_014_264,
+        6_100_017_954,
+        6_100_028_548,
+        6_100_029_334,
+        6_100_033_164,
+        6_100_038_113,
+        6_100_040_108,
+        6_100_043_652,
+        6_100_045_136,
+        6_100_048_850,
     ]);
 }
 
