@@ -40,7 +40,7 @@ pub(crate) struct StreamClock {
     reachable_us: i64,
 }
 
-/// What the next process needs to continue the clock.
+/// What the next process needs to continue the clock, and cannot learn from the origins.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct StoredClock {
@@ -50,6 +50,8 @@ pub(crate) struct StoredClock {
     downtimes: Downtimes,
     /// The latest corrections, which the spool's earlier files lack.
     pub shifts: Vec<TimeShift>,
+    /// The source that was published last. Restored origins have forgotten it.
+    pub selected_source: Option<String>,
 }
 
 /// Corrects the readings from `from_us` on.
@@ -84,7 +86,7 @@ impl StreamClock {
         }
     }
 
-    pub fn to_stored(&self, time: Time) -> StoredClock {
+    pub fn to_stored(&self, time: Time, selected_source: Option<String>) -> StoredClock {
         let inherited_from_us = self.inherited_estimate.map(|(from_us, _)| from_us);
         let mut downtimes = Downtimes::default();
         if let Some(((_, downtime_us), from_us)) =
@@ -104,6 +106,7 @@ impl StreamClock {
             wall_us: time.wall_us,
             estimated_from_us: inherited_from_us.or(self.estimated_from_us),
             shifts: self.shifts.clone(),
+            selected_source,
         }
     }
 

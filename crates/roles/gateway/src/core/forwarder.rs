@@ -37,6 +37,8 @@ pub(crate) struct Forwarder {
     pub held_since_us: Option<i64>,
     /// See [`AppendRequest::clock_step_us`].
     pub clock_step_us: Option<Range<i64>>,
+    /// The source of the latest reply with [`SourceState::Selected`], also to an earlier process.
+    pub selected_source: Option<String>,
     /// The following fields are from the reply to this call, which is the latest that has one.
     status_call: CallId,
     limits: Option<StreamLimits>,
@@ -224,7 +226,10 @@ impl Forwarder {
             source.status_call = Some(id);
             (source.state, source.boundary_us) = (status.state, status.boundary_us);
             source.deleted_at_us = status.deleted_at_us;
-            source.was_selected |= status.state == SourceState::Selected;
+            if status.state == SourceState::Selected {
+                self.selected_source = Some(call.source.clone());
+            }
+            source.was_selected |= self.selected_source.as_ref() == Some(&call.source);
             source.refusals = (status.tracks.iter())
                 .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
                 .collect();

@@ -115,6 +115,7 @@ impl Stream {
         };
         // The previous process may have ended without its last heartbeat, or be of a release without any.
         stream.forwarder.is_registered = stored_clock.time_us > 0 || latest_us > 0;
+        stream.forwarder.selected_source = stored_clock.selected_source;
         let corrupt_count = corrupt_count + unusable_count;
         if corrupt_count > 0 {
             let message = format!("the fragments of {corrupt_count} corrupt spool files are lost");
@@ -171,9 +172,13 @@ impl Stream {
             self.shift_times(shift, time);
         }
         let selected_count = self.count_selected_sources();
+        let followed_restored_stream = self.follows_restored_stream();
         let status = result.as_ref().map_err(CallError::clone);
         let call = (self.forwarder).handle_reply(id, status, &mut self.sources, time.running_us);
         self.counts.selections += self.count_selected_sources().saturating_sub(selected_count);
+        if !followed_restored_stream && self.follows_restored_stream() {
+            self.clock_write_at_us = i64::MIN;
+        }
         if let Some((call, status)) = call.zip(result.ok())
             && let CallKind::Lookup { run } = call.kind
         {
@@ -359,7 +364,7 @@ impl Stream {
                 starts.record_estimates(from_us, &zero.boot_id, zero.time_us);
             }
         }
-        let stored_clock = self.clock.to_stored(time);
+        let stored_clock = (self.clock).to_stored(time, self.forwarder.selected_source.clone());
         if is_idle && !self.forwarder.is_registered {
             self.clock.expire_synchronization(time);
         } else if running_us >= self.clock_write_at_us {
@@ -415,6 +420,10 @@ impl Stream {
     fn count_selected_sources(&self) -> u64 {
         let sources = self.sources.sources.values();
         (sources.filter(|source| source.state == SourceState::Selected)).count() as u64
+    }
+
+    fn follows_restored_stream(&self) -> bool {
+        (self.sources.sources.values()).any(|source| source.follows_restored_stream())
     }
 
     fn report_failure(&mut self, failure: Failure) {

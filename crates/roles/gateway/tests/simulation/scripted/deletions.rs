@@ -77,6 +77,30 @@ fn segment_that_precedes_a_deletion_and_its_section_is_not_published() {
 
 #[test]
 fn published_run_is_recorded_and_reported_while_a_restored_stream_has_its_name() {
+    check_run_behind_restored_stream(Restart::Never);
+}
+
+#[test]
+fn restarted_gateway_reports_its_published_run_behind_a_restored_stream() {
+    check_run_behind_restored_stream(Restart::BeforeRestore);
+    check_run_behind_restored_stream(Restart::AfterRestore);
+}
+
+#[test]
+#[ignore = "the encoder gets 409: see AO8 in docs/known-issues.md"]
+fn gateway_that_restarts_at_the_publication_reports_its_run_behind_a_restored_stream() {
+    check_run_behind_restored_stream(Restart::AtPublication);
+}
+
+#[derive(PartialEq)]
+enum Restart {
+    Never,
+    AtPublication,
+    BeforeRestore,
+    AfterRestore,
+}
+
+fn check_run_behind_restored_stream(restart: Restart) {
     let mut fixture = Fixture::start();
     let apply_operation = |fixture: &mut Fixture, kind| {
         let (now_us, history) = (fixture.time.monotonic_us, &mut History::default());
@@ -98,8 +122,19 @@ fn published_run_is_recorded_and_reported_while_a_restored_stream_has_its_name()
     send_later_run(&mut fixture, 180..240).unwrap();
     assert_eq!(list_states(&fixture)[1], SourceState::Selected);
 
+    if restart == Restart::AtPublication {
+        fixture.restart_gateway();
+    }
+    if restart == Restart::BeforeRestore {
+        fixture.advance_time(10_000_000);
+        fixture.restart_gateway();
+    }
     fixture.origins.sequencer = backup;
     fixture.origins.sequencer.renew_epochs(1);
+    if restart == Restart::AfterRestore {
+        fixture.advance_time(500_000);
+        fixture.restart_gateway();
+    }
     for frames in [240..300, 300..360] {
         send_later_run(&mut fixture, frames).unwrap();
         fixture.advance_time(1_000_000);
