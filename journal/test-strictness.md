@@ -21,7 +21,7 @@ so that it still guards the earlier fix. Without the option every script is stri
 | KB68 | Packet links check no P5b, D1 or D2, and P5a by bytes. | Nothing. | **Unchanged.** It needs a tap that decrypts. docs/scenarios.md states it. |
 | KB69 | The checker's tolerances. | Read only. | **Unchanged.** docs/checker.md states them. P3a promises no 404 for media that another edge has named, so the 3 s of 503 contradict no promise. The refusals that overlap a shield's `Retry-After` do go beyond P3a, which excuses only the shed request. |
 | KB70 | Open identifiers could be only in docs/players.md. | Checked: docs/known-issues.md names every open identifier. | The runner would still accept one that is only in docs/players.md. |
-| KB71 | `idle` cases run only by identifier, and T23 allows a freeze of 6 s. | Checked: the limit of 4 s is in T22's open case, for hls.js and dash.js. | **Unchanged.** About 30 cases are `idle`, and `scripts/test-timed` runs none. Shaka with DASH is judged only at 6 s. |
+| KB71 | `idle` cases run only by identifier, and T23 allows a freeze of 6 s. | Checked: the limit of 4 s is in T22's open case, for hls.js and dash.js. | `scripts/test-timed` now runs the `idle` cases too, one at a time. Shaka with DASH is judged only at 6 s. |
 | KB72 | Eleven expected failures went with the code that they tested. | Searched for successors, by name. G20 has a case again. G3, G4, G7 and G48 have the simulation's properties and cases. C3 and R41 have `playlist_keeps_its_start_on_any_connection_and_at_a_cold_edge`, M2 `short_part_takes_the_long_frame_that_follows_it`, and J3 `clients_of_a_failed_server_are_admitted_at_once`. | **The old tests were not ported,** so equal strictness is not shown. No successor was found for G53 with a cut-off gateway, or for G58 with a run that continues through a partition. The entries of J3, C3, R41, G20 and G53 in `bugs/` cite deleted tests. |
 | KB73 | Three other checks. | `init_change_drops_segment.py` uses run names, with the section in each request as documented, and now checks every section. `corrupt_spool_header.py` is back with its header field, and allows no loss, where it allowed two segments. `gateway_restart_forgets_track_shift.py` had also opted out of run names. All pass. | A corrupt header that the copy repairs is not counted as a failure (open as KB1). A drained edge as the last pathway was documented in 0.2.0, where the old check failed too. The new check does not look at the first variant, which players without steering take. |
 | KB74 | The relay's simulation. | Not part of this review. | |
