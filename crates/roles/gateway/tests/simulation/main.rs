@@ -247,6 +247,26 @@ fn standby_whose_start_has_expired_is_no_restart() {
 }
 
 #[test]
+fn runs_with_two_names_that_begin_together_are_no_copies() {
+    assert_named_seeds_pass(&[6_000_034_637]);
+}
+
+#[test]
+fn backlog_of_a_locked_run_is_not_replayed_after_its_restart() {
+    assert_named_seeds_pass(&[130_003_687]);
+}
+
+#[test]
+fn gateway_that_joins_fragments_is_not_taken_for_cut_off() {
+    assert_named_seeds_pass(&[5_400_009_905, 5_500_011_979]);
+}
+
+#[test]
+fn cues_beside_video_that_trails_the_audio_are_published() {
+    assert_named_seeds_pass(&[6_000_035_685, 6_000_042_024]);
+}
+
+#[test]
 fn event_after_a_jump_has_the_date_of_its_media() {
     assert_named_seeds_pass(&[6_000_000_423, 6_000_000_949, 6_000_000_970, 6_000_001_008]);
 }
@@ -308,12 +328,11 @@ fn log_keeps_the_sources_of_a_run_in_order_under_any_planner() {
 }
 
 #[test]
-#[ignore = "these seeds repeat or skip media, leave it unpublished, or resume late: see G78 and G84 in docs/known-issues.md"]
+#[ignore = "these seeds repeat or skip media, leave it unpublished, or resume late: see G78, G84 and G85 in docs/known-issues.md"]
 fn known_failures_with_run_names_pass() {
     assert_named_seeds_pass(&[
         7_008_599,
         98_000_019,
-        130_003_687,
         130_009_647,
         130_010_857,
         1_100_000_722,
@@ -353,19 +372,32 @@ fn known_failures_with_run_names_pass() {
         5_400_005_180,
         5_400_005_527,
         5_400_009_417,
-        5_400_009_905,
         5_400_019_161,
         5_400_028_680,
         5_500_005_403,
         5_500_006_320,
-        5_500_011_979,
         5_500_015_224,
         5_500_016_864,
         5_500_020_052,
         5_500_020_100,
         5_500_021_285,
         5_500_023_058,
+        6_000_003_122,
+        6_000_005_525,
+        6_000_008_498,
+        6_000_012_261,
         6_000_018_960,
+        6_000_019_733,
+        6_000_024_424,
+        6_000_025_320,
+        6_000_035_602,
+        6_000_036_026,
+        6_000_040_025,
+        6_000_043_275,
+        6_000_050_099,
+        6_000_052_763,
+        6_000_053_261,
+        6_000_057_030,
     ]);
 }
 
@@ -403,6 +435,19 @@ fn requests_in_doubt_at_a_fixed_url_stay_refused() {
     ]);
 }
 
+/// `journal/bugs/g4-doubts.md` gives the cause of each.
+#[test]
+fn request_with_one_candidate_left_is_refused_if_another_was_excluded_by_a_guess() {
+    assert_safety_at_a_fixed_url(&[
+        4230, 48_287, 7_000_821, 7_002_818, 7_006_057, 7_006_083, 7_006_733, 9_001_689, 9_002_578,
+        9_003_242, 9_003_489, 9_003_650, 9_003_784, 9_004_314, 9_004_499, 9_004_674, 9_004_949,
+        9_005_214, 9_005_295, 9_007_650, 9_013_155, 9_014_675, 10_002_865, 10_004_074, 10_005_958,
+        10_007_995, 10_008_127, 10_011_146, 10_015_838, 10_029_298, 11_011_218, 11_016_893,
+        11_025_843, 11_047_578, 11_049_008, 11_059_493, 12_001_766, 12_016_485, 12_021_347,
+        12_031_334, 12_034_584,
+    ]);
+}
+
 /// In each, the tracks of a run begin in different sources.
 #[test]
 fn all_tracks_of_an_encoder_at_a_fixed_url_are_published_in_the_end() {
@@ -427,7 +472,9 @@ fn copies_of_a_run_on_two_gateways_repeat_nothing() {
 #[ignore = "some of these seeds give wrong or repeated media: see G4 in docs/known-issues.md"]
 fn known_failures_at_a_fixed_url_confuse_no_runs() {
     assert_safety_at_a_fixed_url(&[
-        4230, 48_287, 7_000_821, 7_002_818, 7_006_057, 7_006_083, 7_006_733,
+        10_007_351, 11_003_876, 11_007_220, 11_007_726, 11_028_760, 11_034_985, 11_046_000,
+        11_047_403, 11_052_494, 12_008_124, 12_009_053, 12_013_423, 12_027_044, 12_030_772,
+        12_032_672, 12_033_193, 12_038_755, 12_043_683, 12_045_053, 12_047_394, 12_057_517,
     ]);
 }
 
