@@ -20,6 +20,7 @@ But 1.05% of the viewers stalled, against a limit of 0.5%, and 7 reloads broke P
 | Steal time over the run, % | Origins | Shields | Edges | Fleet | The worst second of any machine |
 |---|---|---|---|---|---|
 | 0554578a: median (highest) | 3 (7) | 1 (3) | 4 (15) | 3 (10) | 54 |
+| cb4acd89, below | 2 (15) | 6 (31) | 6 (9) | 6 (37) | 82 |
 
 | Period | Region | Limit, ms | Typical part: the median fleet machine, the one at 90%, the last | Slowest 1% | Stalls |
 |---|---|---|---|---|---|
@@ -38,6 +39,13 @@ The region's surviving edge had 14% steal time, and its machine retransmitted 0.
 By our reading, the tunnel's one flow between those two machines, of 670 Mbit/s, lost packets. The counters include the tunnel's own segments, so they cannot prove that.
 
 **A fault of the tool.** Stopping all hosts at once gave 21 violations of P5b, from shields that lost their origins during the shutdown. Each host now records its stop as a fault.
+
+**At cb4acd89 it was void,** because a fleet machine with 37% steal time lagged by 25 ms. That build hedges sooner beside slow media, and Asia had six fleet machines instead of three.
+Asia then had 35 stalls, but its surviving edge also had no steal time, so the run does not test our reading. Again 1.0% of the viewers stalled. Of 3,015 stalls, 2,449 were in the Americas between 177 and 245 s.
+On the three fleet machines that we examined, all of those began at 181 s, when one edge had 63% steal time. P3b broke twice, and D1 8 times. The three of those in the report are hedges away from the shield with 31% steal time.
+
+Before each run we measured every machine's steal time under bursts, left out the worst three or four, and in the second replaced one. The machines that then stalled viewers or voided the run had shown 0.0 to 1.6%.
+We did not repeat a tenth until one passed, and so did not run the whole event again.
 
 ## The whole event at d6560b3b
 
