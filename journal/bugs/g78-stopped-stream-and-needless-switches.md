@@ -15,6 +15,8 @@ then paused a healthy stream, which `standby_with_more_tracks_and_rare_key_frame
 
 **Checker.** If two final runs had no track in common, property 6 required nothing. It now requires all tracks of one of them.
 
+**Result.** Of 50,000 new seeds from 6,200,000,000, 13 fail properties 2 to 7, four of them with wrong media. All 13 fail without these fixes too.
+
 **Open.** `known_failures_with_run_names_pass` has the other seeds. The largest groups:
 
 - A restart counts as a standby, and loses its first segments, because its predecessor's last requests were late or its timestamps jumped.

@@ -29,4 +29,11 @@ It is stricter in one way: the stream is ended, so the last segment's cues count
 **Cost.** An event that is sent ahead of its media is listed only with that, up to two target durations later. One that is over 0.5 s late is listed about 0.5 s later still.
 Events that wait count towards the stream's limit. All of this applies from rule version 4 on.
 
-**Open.** A backlog of late cues can delay a punctual one beyond the end of its run (seeds 6,000,018,960 and 6,000,050,099). An event is misdated if a gateway has put both sides of a step back into one source, and continues in another (6,000,036,026).
+**Result.** With the same checker, the old code fails property 8 in 35 of 3,000 seeds from 6,200,000,000, and the new code in 10 of 50,000. Nobody had debugged against those. The goal of none is not met.
+
+**Open.** Nine of the ten have locked encoders, and are not analysed. Among earlier seeds:
+
+- A backlog of late cues delays a punctual one beyond the end of its run (6,000,018,960 and 6,000,050,099).
+- A gateway has put both sides of a step back into one source (6,000,036,026).
+- An event's time lies in the declared duration of an overlapping sample, probably, and its media follows in a later period (6,100,048,850).
+- A late cue crosses a locked switch (6,100,043,652), or the stream returns to the first run before the text has followed the second one's audio (6,100,033,164).
