@@ -13,7 +13,7 @@ first backoff was as long as its request was old, outage included.
 
 ## Fix
 
-The origin no longer estimates its unloaded latency. A task measures every 10 ms how late it wakes. The limit falls only while that shows a queue for the CPUs and live
+A task measures every 10 ms how late it wakes. The limit falls only while that shows a queue for the CPUs and live
 uploads take over 200 ms. Otherwise it rises while uploads wait, without needing a commit. So during an outage nothing waits, and nothing is refused. The client counts its backoff from the first refusal.
 
 These are single runs of release builds on 4 vCPUs of a busy machine, whose steal time moved between 0 and 30%. They are too noisy to rank close variants.
@@ -34,8 +34,14 @@ looks like a queue. Hence the second condition. Backlogs do not count for it, be
 
 ## Cost
 
-A saturated disk or link no longer gives older streams priority, except in memory. With slow disks or distant peers the second condition always holds, so heavy
-steal time alone can still lower the limit there. The AR2 cases passed at 14 to 31% steal time with the CPU condition alone.
+A saturated disk or link no longer gives older streams priority, except in memory. With slow part files or a variable fsync time the second condition always holds, so a CPU quota or heavy
+steal time can still lower the limit there. The AR2 cases passed at 14 to 31% steal time with the CPU condition alone.
+
+## BD3: distant origins with a CPU quota
+
+A model tester who reviewed this fix put the origins 120 ms apart, and stopped each for 20 of every 50 ms. They then shed 16 thin streams, which the previous rule had carried.
+Every upload exceeded the fixed 200 ms there, and the stops made the probes late. Removing the round trip from the rule was a mistake: the 200 ms now come on top of five times the shortest one with an fsync.
+So the limit falls only where the previous rule would have lowered it too. The tests are `late_tasks_do_not_lower_the_limit_if_the_distance_explains_the_latency` and `slow_uploads_on_busy_host_collapse_upload_limit.py`.
 
 ## Test
 

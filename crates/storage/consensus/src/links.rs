@@ -27,6 +27,8 @@ pub(crate) struct Link {
     pub sync_time: Duration,
     /// Of the recent intervals in which a round trip ended.
     pub median_round_trip: Duration,
+    /// Of the same intervals.
+    pub min_round_trip: Duration,
     alternative_round_trip: Option<Duration>,
     pub placement: PlacementReport,
 }
@@ -39,6 +41,7 @@ impl Default for Link {
             round_trip: Duration::ZERO,
             sync_time: Duration::ZERO,
             median_round_trip: Duration::ZERO,
+            min_round_trip: Duration::ZERO,
             alternative_round_trip: None,
             placement: PlacementReport::default(),
         }
@@ -77,6 +80,7 @@ impl Link {
         self.round_trip = samples[SAMPLE_COUNT - 1 - IGNORED_SAMPLE_COUNT];
         let empty_count = samples.partition_point(Duration::is_zero);
         self.median_round_trip = samples[(empty_count + SAMPLE_COUNT - 1) / 2];
+        self.min_round_trip = samples.get(empty_count).copied().unwrap_or_default();
         self.samples.rotate_right(1);
         self.samples[0] = Duration::ZERO;
     }

@@ -182,6 +182,7 @@ impl IngestRequest {
             priority.is_backlog = true;
             self.body.mark_as_backlog()?;
         }
+        (self.scheduler).record_round_trip(self.origin.log.get_status().sync_round_trip);
         let slot = self.scheduler.enqueue_upload(priority, byte_count);
         let (slot, log) = (self.slot.insert(slot), &self.origin.log);
         match log.run_with_quorum_timeout(slot.wait_for_start()).await {

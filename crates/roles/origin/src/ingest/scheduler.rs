@@ -22,7 +22,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CPU_DELAY: Duration = Duration::from_millis(5);
 /// That queue is shortened only while live uploads take longer than this, because fewer uploads share less of their work.
 const MAX_LIVE_LATENCY: Duration = Duration::from_millis(200);
-/// One such upload counts for this long.
+/// They may also take this many round trips with an fsync. One that does not queue takes up to four.
+const MAX_ROUND_TRIP_COUNT: u32 = 5;
+/// The round trip is the shortest of one or two such periods, which excludes the waits for a CPU.
+const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(2);
+/// One slow upload counts for this long.
 const SLOW_UPLOAD_PERIOD: Duration = MAX_LIVE_LATENCY;
 /// The factors by which one probe changes the limit.
 const IDLE_GROWTH_FACTOR: f64 = 1.08;
@@ -52,7 +56,10 @@ pub(super) struct UploadScheduler {
 struct State {
     limit: f64,
     is_probing: bool,
-    /// When a live upload last exceeded [`MAX_LIVE_LATENCY`].
+    /// The shortest round trips of the current period and of the previous one.
+    round_trips: [Duration; 2],
+    period_started_at: Instant,
+    /// When a live upload last exceeded [`State::get_max_latency`].
     slow_upload_at: Option<Instant>,
     next_number: u64,
     live: Queue,
@@ -88,6 +95,8 @@ impl UploadScheduler {
         let state = State {
             limit: INITIAL_LIMIT as f64,
             is_probing: false,
+            round_trips: [Duration::MAX; 2],
+            period_started_at: Instant::now(),
             slow_upload_at: None,
             next_number: 0,
             live: Queue::default(),
@@ -104,6 +113,16 @@ impl UploadScheduler {
         let state = self.state.lock();
         !state.has_free_slot()
             && (state.live.has_refused(rank) || is_backlog && state.backlog.has_refused(rank))
+    }
+
+    /// Takes a sample of [`livetier_consensus::ReplicaStatus::sync_round_trip`].
+    pub fn record_round_trip(&self, round_trip: Duration) {
+        let mut state = self.state.lock();
+        if state.period_started_at.elapsed() >= ROUND_TRIP_PERIOD {
+            state.round_trips = [round_trip, state.round_trips[0]];
+            state.period_started_at = Instant::now();
+        }
+        state.round_trips[0] = state.round_trips[0].min(round_trip);
     }
 
     /// Adds an upload that holds `byte_count` of memory.
@@ -175,7 +194,7 @@ impl Drop for UploadSlot {
             if !self.is_backlog
                 && self
                     .started_at
-                    .is_some_and(|time| time.elapsed() > MAX_LIVE_LATENCY)
+                    .is_some_and(|time| time.elapsed() > state.get_max_latency())
             {
                 state.slow_upload_at = Some(Instant::now());
             }
@@ -202,6 +221,11 @@ impl State {
 
     fn has_free_slot(&self) -> bool {
         self.count_active_uploads() < self.limit as usize
+    }
+
+    fn get_max_latency(&self) -> Duration {
+        let round_trip = self.round_trips[0].min(self.round_trips[1]);
+        MAX_LIVE_LATENCY.saturating_add(round_trip.saturating_mul(MAX_ROUND_TRIP_COUNT))
     }
 
     fn needs_probe(&self) -> bool {
@@ -306,6 +330,7 @@ mod tests {
         let busy_until = Arc::new(Mutex::new(start));
         // In virtual time no task is late, so the model reports its own queue.
         scheduler.state.lock().is_probing = true;
+        scheduler.record_round_trip(delay / 4);
         let probe = (scheduler.clone(), busy_until.clone());
         tokio::spawn(async move {
             loop {
@@ -372,6 +397,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn limit_rises_without_any_commit_and_falls_only_while_tasks_and_uploads_are_late() {
         let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
+        scheduler.record_round_trip(Duration::ZERO);
         let enqueue_upload = |_| scheduler.enqueue_upload(Priority::default(), 1);
         let mut slots = Vec::from_iter((0..3000).map(enqueue_upload));
         let last_start = slots.last_mut().unwrap().wait_for_start();
@@ -391,6 +417,20 @@ mod tests {
             }
             assert_eq!(scheduler.state.lock().limit, expected_limit);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_tasks_do_not_lower_the_limit_if_the_distance_explains_the_latency() {
+        let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
+        let round_trip = MAX_LIVE_LATENCY / 2;
+        scheduler.record_round_trip(round_trip);
+        let mut slot = scheduler.enqueue_upload(Priority::default(), 1);
+        assert!(slot.wait_for_start().await);
+        sleep(4 * round_trip).await;
+        drop(slot);
+        let mut state = scheduler.state.lock();
+        state.record_cpu_delay(4 * MAX_CPU_DELAY);
+        assert_eq!(state.limit, INITIAL_LIMIT as f64);
     }
 
     #[tokio::test(start_paused = true)]

@@ -128,6 +128,8 @@ pub struct ReplicaStatus {
     pub election_timeout: Duration,
     /// How long a proposal can take to commit when no message is lost.
     pub proposal_timeout: Duration,
+    /// The shortest recent round trip to the farthest peer, plus the latest fsync time.
+    pub sync_round_trip: Duration,
     pub has_disk_failed: bool,
     /// For how long the current write to the log file has been in progress.
     pub write_age: Duration,
@@ -489,6 +491,9 @@ impl Replica {
             are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),
+            sync_round_trip: (self.links.iter().map(|link| link.min_round_trip).max())
+                .unwrap_or_default()
+                + sync_time,
             has_disk_failed: self.persistence.has_failed(),
             write_age: self.persistence.get_write_age(self.now),
             has_report: ReplicaId::ALL.map(|id| self.has_report(id)),
