@@ -34,7 +34,8 @@ looks like a queue. Hence the second condition. Backlogs do not count for it, be
 
 ## Cost
 
-A saturated disk or link no longer gives older streams priority, except in memory. With slow part files or a variable fsync time the second condition always holds, so a CPU quota or heavy
+A saturated disk or link no longer gives older streams priority, except in memory. A model tester showed that a full link between the origins then stops nearly all ingest (BD4),
+where the previous rule kept 90 uploads a second. SC5's ramp has exceeded its 0.67 s in two of four runs, with 0.80 and 0.84 s; the previous rule had 0.57 s in one. With slow part files or a variable fsync time the second condition always holds, so a CPU quota or heavy
 steal time can still lower the limit there. The AR2 cases passed at 14 to 31% steal time with the CPU condition alone.
 
 ## BD3: distant origins with a CPU quota
