@@ -124,12 +124,33 @@ impl Archiver<'_> {
             self.lost_segments,
             options.max_bytes_per_s,
         );
-        if let Some(archived) = &self.archived {
-            copier.copy_lost_segments(&archived.stream).await?;
-        }
+        let Some(archived) =
+            (self.archived.clone()).filter(|_| !self.lost_segments.lock().is_empty())
+        else {
+            return (self.copy_new_segments(&mut copier, options, report_progress)).await;
+        };
+        // Each lost segment can take a timeout, which must not delay the new ones.
+        let repairer = copier.clone();
+        let copy_new_segments = async {
+            (self.copy_new_segments(&mut copier, options, report_progress)).await?;
+            self.write_checkpoint().await
+        };
+        tokio::try_join!(
+            copy_new_segments,
+            repairer.copy_lost_segments(&archived.stream)
+        )
+        .map(drop)
+    }
+
+    async fn copy_new_segments(
+        &mut self,
+        copier: &mut MediaCopier<'_>,
+        options: &ArchiveOptions,
+        report_progress: impl Fn(Progress),
+    ) -> Result<()> {
         // A complete archive is compared too, because the name may have a new stream.
         loop {
-            let new_count = self.copy_excerpt(&mut copier).await?;
+            let new_count = self.copy_excerpt(copier).await?;
             let is_due =
                 (self.checkpoint).is_none_or(|(time, _)| time.elapsed() >= CHECKPOINT_INTERVAL);
             let end_msn = self.archived.as_ref().map(|archived| archived.msns.end);
@@ -267,14 +288,21 @@ impl Archiver<'_> {
             lost_segments: Default::default(),
         };
         // The others follow the checkpoint, and are requested again.
-        let mut lost_segments = self.lost_segments.lock().clone();
-        lost_segments.retain(|key| checkpoint.has_segment(key));
-        checkpoint.lost_segments = lost_segments;
+        let known_losses = self.lost_segments.lock().clone();
+        let listed_losses = known_losses
+            .iter()
+            .filter(|key| checkpoint.has_segment(key));
+        checkpoint.lost_segments = listed_losses.copied().collect();
         let Checkpoint {
             archived,
             lost_segments,
         } = self.checkpoints.write_checkpoint(checkpoint).await?;
-        self.lost_segments.lock().clone_from(&lost_segments);
+        {
+            // A segment that has been copied during the write stays removed.
+            let mut current_losses = self.lost_segments.lock();
+            current_losses.retain(|key| lost_segments.contains(key));
+            current_losses.extend(lost_segments.difference(&known_losses));
+        }
         let archived = &(self.archived.insert(archived)).replace_with_gaps(&lost_segments);
         self.checkpoint = Some((Instant::now(), archived.msns.end));
         let stream = &archived.stream;
@@ -299,5 +327,54 @@ impl Archiver<'_> {
             is_complete: stream.ended,
             is_interrupted: false,
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, routing::get};
+    use livetier_relay::testing::{ScriptedUpstream, build_definition};
+
+    use super::*;
+    use crate::origins::tests::serve_origins;
+
+    #[tokio::test]
+    async fn unanswered_request_for_a_lost_segment_delays_no_new_segment() {
+        let upstream = ScriptedUpstream::new();
+        upstream.create_stream("final", build_definition(1));
+        for _ in 0..19 {
+            upstream.publish_next_part("final", "v0", "p".into());
+        }
+        let state = upstream.copy_state();
+        let stream = state.timeline().find_stream("final").unwrap();
+        let excerpt = livetier_encoding::encode(&stream.copy_excerpt(Some(0), 64));
+        let router = Router::new()
+            .route("/{origin}/excerpt", get(excerpt))
+            .route(
+                "/{origin}/tracks/v0/segments/0",
+                get(std::future::pending::<()>),
+            )
+            .fallback("pppppp");
+        let output = Output::open_memory();
+        let mut archiver = Archiver {
+            origins: &serve_origins(router).await,
+            output: &output,
+            checkpoints: CheckpointStore::open(&output, "final").await.unwrap().0,
+            archived: Some(stream.copy_excerpt(Some(0), 1)),
+            lost_segments: &LostSegments::new([(TrackId(0), 0)].into()),
+            continued_epoch: None,
+            checkpoint: None,
+        };
+        let options = ArchiveOptions {
+            stream: "final".into(),
+            output: String::new(),
+            follows_stream: true,
+            max_bytes_per_s: u64::MAX,
+        };
+        let stop = CancellationToken::new();
+        let copy = archiver.copy_stream(&options, |_| stop.cancel());
+        let result = tokio::time::timeout(Duration::from_secs(60), stop.run_until_cancelled(copy));
+        assert!(result.await.unwrap().is_none());
+        assert!(archiver.archived.unwrap().msns.end > 1);
     }
 }

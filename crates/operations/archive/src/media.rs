@@ -1,6 +1,6 @@
 //! Writes the segments and the initialization sections of an archive.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -19,13 +19,14 @@ use crate::{origins::OriginClient, output::Output};
 
 const CONCURRENT_SEGMENT_COUNT: usize = 8;
 
-/// Copies media at a limited rate.
+/// Copies media at a limited rate, which its clones share.
+#[derive(Clone)]
 pub(crate) struct MediaCopier<'a> {
     origins: &'a OriginClient,
     output: &'a Output,
     max_bytes_per_s: u64,
     /// The earliest start of the next download.
-    next_start: Mutex<Instant>,
+    next_start: Arc<Mutex<Instant>>,
     written_sections: BTreeSet<(String, InitId)>,
     lost_segments: &'a LostSegments,
 }
@@ -53,7 +54,7 @@ impl<'a> MediaCopier<'a> {
             origins,
             output,
             max_bytes_per_s,
-            next_start: Mutex::new(Instant::now()),
+            next_start: Mutex::new(Instant::now()).into(),
             written_sections: BTreeSet::new(),
             lost_segments,
         }

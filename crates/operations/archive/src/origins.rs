@@ -268,8 +268,6 @@ pub(crate) mod tests {
 
     /// Returns a client of three origins that send `replies` in turn. None has the newest token.
     pub async fn start_origins(replies: Vec<Reply>) -> OriginClient {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
         let request_count = Arc::new(AtomicUsize::new(0));
         let send_reply = async move |headers: HeaderMap| {
             if headers["authorization"] != "Bearer old" {
@@ -288,7 +286,14 @@ pub(crate) mod tests {
                 }
             }
         };
-        tokio::spawn(axum::serve(listener, Router::new().fallback(send_reply)).into_future());
+        serve_origins(Router::new().fallback(send_reply)).await
+    }
+
+    /// Returns a client of three origins, whose paths in `router` begin with their indices.
+    pub async fn serve_origins(router: Router) -> OriginClient {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(axum::serve(listener, router).into_future());
         let access = OriginAccess {
             client: Client::builder().no_proxy().build().unwrap(),
             token: "new".into(),
