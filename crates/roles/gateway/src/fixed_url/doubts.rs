@@ -91,15 +91,24 @@ impl Evidence<'_> {
                         && fit.numbering == Numbering::Consistent
                         && fit.is_late()
                 });
-            // The request that has got a section with a fitting start can have lost its own.
+            // The request that has got a section with a fitting start can have lost its own. The start
+            // of an encoder that is faster than real time, or that counts from a later time, shows nothing.
+            let sent_us = other.timeline.last.end_us - other.timeline.first.start_us;
+            let distance_us = other.timeline.first.start_us - request.get_position().start_us;
+            let is_started = self.starts_with(other)
+                && (other.timeline.is_empty() || distance_us <= MAX_SECTION_DELAY_US)
+                && sent_us <= request.arrived_at_us - other.opened_at_us + state.target_duration_us;
             other.section.is_some()
                 && !other.has_section_of(sender)
-                && (is_unclaimed || is_continued || self.starts_with(other))
+                && (is_unclaimed || is_continued || is_started)
         };
         // The listening clock hides how long after the request a section has arrived in a pause.
         let follows_pause = sender.opened_us <= request.arrived_us + JITTER_US
             && sender.opened_at_us > request.arrived_at_us + state.get_wait_us();
-        follows_pause || state.list_senders(&sender.track).any(is_rival)
+        let is_stale = self.may_follow_missed_section(sender)
+            && (self.others.iter())
+                .all(|other| other.measure_start_delay_us(sender, state).abs() > JITTER_US);
+        is_stale || follows_pause || state.list_senders(&sender.track).any(is_rival)
     }
 
     /// Returns the refusal of a request for the sender of `fit`, which has a run, if another explains it too.

@@ -95,11 +95,23 @@ impl<'a> Evidence<'a> {
                     let is_near = -fit.delay_us <= self.state.get_wait_us();
                     // The only request of a sender without a section can have been late.
                     let has_no_pace = fit.sender.section.is_none() && !fit.sender.is_steady();
+                    // The burst of a newer encoder passes this one, whose own request is on time.
+                    let is_passed = (self.list_contestants())
+                        .any(|other| other.punctual_senders == [fit.id])
+                        && fits.clone().any(|other| {
+                            other.id > fit.id
+                                && other.relation == Relation::Continues
+                                && other.is_possible()
+                                && !other.is_early
+                                && other.delay_us < -JITTER_US
+                        });
                     !fit.is_early
-                        || (!has_punctual && (is_continued || is_near))
-                        || (is_near && (has_no_pace || (is_continued && !is_explained)))
+                        || (!has_punctual && !is_passed && (is_continued || is_near))
+                        || (is_near
+                            && (has_no_pace || (is_continued && !is_explained && !is_passed)))
                 };
-                fits.filter(|fit| fit.is_possible())
+                fits.clone()
+                    .filter(|fit| fit.is_possible())
                     .filter(is_timely)
                     .collect()
             }

@@ -231,17 +231,9 @@ impl Evidence<'_> {
             self.wait_for_owner(section, Decision::Join(id))
         } else if measure_delay_us(section) <= JITTER_US {
             self.wait_after_arrival(BATCH_US, Decision::Join(id))
-        } else if !section.is_observed
-            && measure_delay_us(section) < MAX_DOWNTIME_US
-            && self.may_start_during_downtime()
-        {
-            let has_owner = (self.others.iter())
-                .any(|other| other.measure_start_delay_us(section, state).abs() <= JITTER_US);
-            self.wait_for_rivals(if has_owner {
-                Decision::Join(id)
-            } else {
-                UNSEEN_ENCODER
-            })
+        } else if self.may_follow_missed_section(section) {
+            // The request of the section's own encoder may still show that this one is late.
+            self.wait_for_rivals(Decision::Join(id))
         } else {
             self.wait_after_arrival(JITTER_US, Decision::Join(id))
         }
@@ -333,9 +325,14 @@ impl Evidence<'_> {
         })
     }
 
-    fn may_start_during_downtime(&self) -> bool {
+    /// Whether the request is late for a `section` that the gateway has stored before it was down, and
+    /// its encoder can have begun in that downtime.
+    pub fn may_follow_missed_section(&self, section: &Sender) -> bool {
         let request = self.request;
         let began_us = request.arrived_us - request.get_duration_us() - request.estimate_age_us();
-        began_us <= self.state.started_us + JITTER_US
+        let delay_us = request.measure_start_delay_us(section, self.state);
+        !section.is_observed
+            && (JITTER_US + 1..MAX_DOWNTIME_US).contains(&delay_us)
+            && began_us - request.backlog_us <= self.state.started_us + JITTER_US
     }
 }
