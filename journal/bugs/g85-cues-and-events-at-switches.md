@@ -10,7 +10,7 @@ was 2 s early, and that a standby's events were listed for media that was never 
 | An event before the first published media was dropped, although another track or the next side of a step still had that time. | It stays in its feed. |
 | A locked switch gave the new run the whole period. | The publication records what each source has really published (`PublishedExtent`). |
 | A standby's events from three target durations before the takeover were all listed. | Those that end within the previous run's media are listed only if a break would otherwise stay open or never start. |
-| A cue from after a step back counted as long past while the stream was still on the old side. | A passed cue of a named run waits until later media of the same source has arrived, or for 30 s if it precedes that source. |
+| A cue from after a step back counted as long past while the stream was still on the old side. | A named run's cue that precedes all media of its source waits for 30 s. |
 | Uploads that overtook each other hid a step back. | The feed's progress goes by arrival. |
 | Text waited for the video of a run without video, so a locked switch dropped its cues. | The switch completes the text. |
 | An end left the text at an open video segment that the audio had passed. | It closes that segment and continues. |
@@ -37,3 +37,14 @@ Events that wait count towards the stream's limit. All of this applies from rule
 - A gateway has put both sides of a step back into one source (6,000,036,026).
 - An event's time lies in the declared duration of an overlapping sample, probably, and its media follows in a later period (6,100,048,850).
 - A late cue crosses a locked switch (6,100,043,652), or the stream returns to the first run before the text has followed the second one's audio (6,100,033,164).
+
+## BR5, BR6: the first fix waited for stopped video
+
+**Found by** a model reviewer on real processes. While the video, or only its first rendition, had stopped, a marker was listed 6 s after its audio, and late cues were withheld or lost.
+
+**Cause.** The wrong guess that only the leading video track should show how far a source has got. And every late cue waited for later media, in case it followed a step back.
+
+**Fix.** Any track shows the progress. The wait of late cues is undone, so a cue without a segment number that steps back into published times counts as late again.
+
+**Tests.** `event_is_listed_with_the_audio_while_video_is_interrupted`, `late_cues_are_shown_while_video_is_interrupted`, `event_in_video_outage_is_listed_late.py` and
+`late_cues_in_video_outage_are_withheld.py`. The figures above precede this fix.

@@ -23,3 +23,15 @@ stream's roles, or a further track lacks its language.
 | Stereo A | A further rendition, 5.1, stereo | A becomes 5.1, and B is added | A track is inserted before A |
 
 A restart that drops a track with a role, or the role `main`, is published one upload later.
+
+## BR4: a dropped role moved the main audio
+
+**Found by** a model reviewer of that fix. A track had a role in one run, none in the second, and the third gave that role to another track, which then took its place.
+
+**Cause.** The stream kept a role that the encoder no longer stated, and the new rule trusted it.
+
+**Fix.** A numbered track loses a role that its run has not stated within 3 s.
+
+**Tests.** `role_that_a_run_has_dropped_identifies_no_track`, and `dropped_role_moves_main_audio.py`.
+
+**Cost.** While a standby that states no roles is published, its numbered tracks have none in the manifests.

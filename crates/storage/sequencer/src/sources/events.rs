@@ -1,6 +1,6 @@
 //! Carries an encoder's events from its source to the timeline.
 
-use livetier_timeline::{Epoch, EventContent, SpliceSignal, Stream, TrackId, TrackKind};
+use livetier_timeline::{Epoch, EventContent, SpliceSignal, Stream, TrackKind};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -29,11 +29,10 @@ pub struct SourceEvent {
 /// The media that a source has published since it took over.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PublishedExtent {
-    /// The decode times. While the source has video, that gives the end, because a new period can
-    /// begin with video that the audio has passed.
+    /// The decode times, over all tracks.
     pub start_us: i64,
     pub end_us: i64,
-    /// The arrival of the first part, and the latest arrival of a part that has given the end.
+    /// The arrival of the first part, and the latest arrival of any.
     pub first_arrival_us: i64,
     pub last_arrival_us: i64,
     /// The decode time that has the date at which the earlier media ends.
@@ -123,20 +122,25 @@ impl Source {
         Some(recording.get_predecessor(index)?.start_us)
     }
 
-    /// Returns the leading track's part that has the decode time `time_us`, or else a neighbour.
-    pub(crate) fn find_leading_part(&self, time_us: i64) -> Option<&SourcePart> {
-        let (_, recording) = self.find_leading_track()?;
-        let index = recording.find_index_after(time_us + ROUNDING_TOLERANCE_US);
-        let neighbours = [recording.get_predecessor(index), recording.parts.get(index)];
-        (neighbours.into_iter().flatten()).min_by_key(|part| {
-            (part.start_us - ROUNDING_TOLERANCE_US - time_us)
-                .max(time_us + ROUNDING_TOLERANCE_US - part.end_us)
-        })
+    /// Returns a part that has the decode time `time_us`, preferably of video, or else the nearest one.
+    pub(crate) fn find_nearest_part(&self, time_us: i64) -> Option<&SourcePart> {
+        let neighbours = self.tracks.values().flat_map(|recording| {
+            let index = recording.find_index_after(time_us + ROUNDING_TOLERANCE_US);
+            let parts = [recording.parts.get(index), recording.get_predecessor(index)];
+            (parts.into_iter().flatten()).map(|part| (part, recording.description.kind))
+        });
+        let (part, _) = neighbours.min_by_key(|(part, kind)| {
+            let distance_us = (part.start_us - ROUNDING_TOLERANCE_US - time_us)
+                .max(time_us + ROUNDING_TOLERANCE_US - part.end_us);
+            (distance_us.max(0), *kind != TrackKind::Video)
+        })?;
+        Some(part)
     }
 
-    pub(crate) fn find_newest_leading_part(&self) -> Option<&SourcePart> {
-        let (_, recording) = self.find_leading_track()?;
-        recording.get_predecessor(recording.parts.len())
+    /// Whether a track has stored media after the decode time `time_us`.
+    pub(crate) fn has_media_after(&self, time_us: i64) -> bool {
+        (self.tracks.values())
+            .any(|track| track.parts.back().is_some_and(|part| part.end_us > time_us))
     }
 
     /// Whether `event` is for media that this source had before it took over, at dates for which the stream has
@@ -204,12 +208,8 @@ impl Publisher<'_, '_> {
         }
     }
 
-    /// Returns the publication's extent with `part`, which is about to be published in `track`.
-    pub(super) fn extend_extent(
-        &self,
-        track: TrackId,
-        part: &SourcePart,
-    ) -> Option<PublishedExtent> {
+    /// Returns the publication's extent with `part`, which is about to be published.
+    pub(super) fn extend_extent(&self, part: &SourcePart) -> Option<PublishedExtent> {
         let grid = self.get_grid();
         let mut extent = grid.publication.extent.unwrap_or_else(|| PublishedExtent {
             start_us: part.start_us,
@@ -219,13 +219,8 @@ impl Publisher<'_, '_> {
             previous_end_us: self.find_previous_end_us(),
         });
         extent.start_us = extent.start_us.min(part.start_us);
-        let has_video = grid.publication.cursors.iter().any(|(&other, cursor)| {
-            grid.is_attached_video(other) && self.source.tracks.contains_key(&cursor.source_track)
-        });
-        if grid.get_kind(track) == TrackKind::Video || !has_video {
-            extent.end_us = extent.end_us.max(part.end_us);
-            extent.last_arrival_us = extent.last_arrival_us.max(part.arrived_at_us);
-        }
+        extent.end_us = extent.end_us.max(part.end_us);
+        extent.last_arrival_us = extent.last_arrival_us.max(part.arrived_at_us);
         (self.editor.rule_version >= RuleVersion::V4).then_some(extent)
     }
 }

@@ -147,7 +147,7 @@ impl Publisher<'_, '_> {
         msn: Option<u64>,
     ) -> Result<(), Rejection> {
         self.publish_events(part.start_us);
-        let extent = self.extend_extent(track, &part);
+        let extent = self.extend_extent(&part);
         let header =
             (msn.map(|msn| self.begin_segment(track, &source_track, &part, msn))).transpose()?;
         let open = (self.editor.get_track(track).get_open_segment()).filter(|_| header.is_none());

@@ -193,7 +193,7 @@ impl Sequencer {
         let (span, source) = (&spans[index], self.get_source(name, &spans[index].source));
         let successor = (spans.get(index + 1)).and_then(|next| self.get_source(name, &next.source));
         let time_us = event.announced_us;
-        let part = source.and_then(|source| source.find_leading_part(time_us));
+        let part = source.and_then(|source| source.find_nearest_part(time_us));
         let media_at_us = match part {
             Some(part) => part.arrived_at_us + time_us - time_us.clamp(part.start_us, part.end_us),
             None => span.extent.last_arrival_us + time_us - span.extent.end_us,
@@ -224,7 +224,7 @@ impl Candidate<'_> {
     fn has_advanced(&self, arrived_at_us: i64, duration_us: i64) -> bool {
         let extent = self.span.extent;
         let part =
-            (self.source).and_then(|source| source.find_leading_part(extent.end_us - duration_us));
+            (self.source).and_then(|source| source.find_nearest_part(extent.end_us - duration_us));
         part.is_some_and(|part| {
             (arrived_at_us..=extent.last_arrival_us - duration_us / 4).contains(&part.arrived_at_us)
         })
@@ -234,10 +234,10 @@ impl Candidate<'_> {
     fn continues_with(&self, time_us: i64) -> bool {
         let part = self
             .source
-            .and_then(|source| source.find_leading_part(time_us));
+            .and_then(|source| source.find_nearest_part(time_us));
         part.is_some_and(|part| {
             (part.start_us..part.end_us).contains(&time_us)
-                && part.start_us == self.span.extent.end_us
+                && (part.start_us..=time_us).contains(&self.span.extent.end_us)
         })
     }
 }
@@ -274,9 +274,9 @@ fn find_date_offsets_us(
     let (extent, next) = (candidate.span.extent, spans.get(candidate.index + 1));
     let waited_us = spans.last()?.extent.last_arrival_us - arrived_at_us;
     // Only the media that follows an event shows whether the timestamps have stepped back before it.
-    let newest = (nearest.source).and_then(Source::find_newest_leading_part);
     let has_later_media = waited_us > MAX_PUNCTUAL_US
-        || newest.is_some_and(|part| part.arrived_at_us > arrived_at_us + MAX_PUNCTUAL_US);
+        || (nearest.source)
+            .is_some_and(|source| source.get_newest_arrival_us() > arrived_at_us + MAX_PUNCTUAL_US);
     let is_timeline_known = is_last_command
         || has_later_media
         || nearest.is_forwarded
@@ -303,7 +303,8 @@ fn find_date_offsets_us(
         let timeout_us = MEDIA_TIMEOUT_TARGETS * stream.definition.target_duration_us() as i64;
         match next {
             None => {
-                let is_stored = newest.is_some_and(|part| part.end_us > event.announced_us);
+                let is_stored = (nearest.source)
+                    .is_some_and(|source| source.has_media_after(event.announced_us));
                 is_last_command || (!is_stored && candidate.has_advanced(arrived_at_us, timeout_us))
             }
             Some(_) if on_timeline().any(|later| later.index == candidate.index + 1) => true,

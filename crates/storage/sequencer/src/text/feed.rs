@@ -177,12 +177,11 @@ impl ActiveFeed<'_> {
                 1..=MAX_TRAILING_US => is_segmented && start_us >= slot.segment.decode_time_us,
                 _ => false,
             };
-            // A passed cue may follow a step back of the timestamps, whose media the stream has not reached.
+            // A cue that precedes all media of its source may follow a step back of the timestamps, whose media the stream has not reached.
             let end_us = start_us + (pending.cue.end_us - pending.cue.start_us);
             let awaits_step = self.run_media.is_some_and(|media| {
-                let lead_us = pending.arrived_at_us - media.last_arrival_us;
-                (end_us <= slot.range_us.start && lead_us > 0)
-                    || (end_us <= first_us.min(media.start_us) && lead_us > -MAX_DELAY_US)
+                end_us <= first_us.min(media.start_us)
+                    && media.last_arrival_us - pending.arrived_at_us < MAX_DELAY_US
             });
             is_own
                 && (pending.is_prepared || !awaits_step)
@@ -269,7 +268,6 @@ pub(super) struct ActiveFeed<'a> {
 pub(super) struct SourceMedia {
     /// The lowest decode time.
     pub start_us: i64,
-    /// That of the leading track's newest part.
     pub last_arrival_us: i64,
 }
 
@@ -281,7 +279,7 @@ impl SourceMedia {
             .filter_map(|track| track.parts.front());
         Some(Self {
             start_us: first_parts.map(|part| part.start_us).min()?,
-            last_arrival_us: source.find_newest_leading_part()?.arrived_at_us,
+            last_arrival_us: source.get_newest_arrival_us(),
         })
     }
 }

@@ -147,3 +147,19 @@ fn roles_that_follow_the_first_segment_decide_without_a_language() {
         assert_eq!(find_mixed_content(&fixture), None, "{new}");
     }
 }
+
+#[test]
+fn role_that_a_run_has_dropped_identifies_no_track() {
+    for ladders in [
+        ["A:commentary", "A", "A B:commentary"],
+        ["A:alternate B", "A B", "A B:alternate"],
+    ] {
+        let mut fixture = Fixture::new(&[
+            create_run("first", 0, 1, ladders[0]),
+            create_run("second", 13_000, 1, ladders[1]),
+            create_run("third", 26_000, 1, ladders[2]),
+        ]);
+        fixture.run_until(39 * SECOND);
+        assert_eq!(find_mixed_content(&fixture), None, "{ladders:?}");
+    }
+}

@@ -498,7 +498,10 @@ impl Planner<'_> {
         new.language = new.language.or(old.language.clone());
         new.label = new.label.or(old.label.clone());
         new.open_gop |= old.open_gop;
-        if new.roles.is_empty() {
+        let duration_us = recording.parts.back()?.end_us - recording.parts.front()?.start_us;
+        // Roles identify numbered tracks, so one that the run's MPD has not stated by now is dropped.
+        let is_numbered = find_numbered_prefix(&recording.description.name).is_some();
+        if new.roles.is_empty() && !(is_numbered && duration_us >= MIN_MEASUREMENT_US) {
             new.roles.clone_from(&old.roles);
         }
         let captions = std::mem::replace(&mut new.captions, old.captions.clone());
@@ -512,7 +515,6 @@ impl Planner<'_> {
                 .filter(|stream| !old.inband_events.contains(stream)),
         );
         new.inband_events.truncate(MAX_INBAND_EVENT_STREAMS);
-        let duration_us = recording.parts.back()?.end_us - recording.parts.front()?.start_us;
         let is_replaced = match differs_only_in_measurements(old, &new) {
             true => {
                 (&old.label, &old.inband_events, old.open_gop)

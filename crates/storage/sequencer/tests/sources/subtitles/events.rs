@@ -319,3 +319,17 @@ fn identifier_of_an_ended_break_can_be_used_again_at_once() {
         "Out(7)@4 In(7)@5#1 Out(7)@6 In(7)@7#3"
     );
 }
+
+#[test]
+fn event_is_listed_with_the_audio_while_video_is_interrupted() {
+    for prefix in ["v", "v0"] {
+        let encoder = create_encoder("A", "g1", 0..20_000)
+            .edit_tracks(prefix, |track| track.holes.push(6 * SECOND..i64::MAX));
+        let mut fixture = Fixture::new(&[encoder]);
+        fixture.run_until(7 * SECOND);
+        let event = create_event((7000, 7000), &[(1, START, 2)]);
+        send_events(&mut fixture, create_event_upload("A", vec![event])).unwrap();
+        fixture.run_until(7500 * 1000);
+        assert_eq!(fixture.get_stream().events.len(), 1, "{prefix}");
+    }
+}

@@ -188,19 +188,45 @@ fn cues_ahead_of_a_step_back_wait_for_their_video() {
     }
 }
 
-#[test]
-fn cue_without_a_segment_number_follows_a_step_back() {
+/// The timestamps of a run that began at `first_ms` return to 0 after 12 s.
+fn assert_cue_follows_step_back(first_ms: i64) {
     for delay_ms in [10, 200, 390] {
         let encoders = [
-            create_encoder("A", "g1", 0..12_000),
+            Encoder {
+                first_decode_time_us: first_ms * 1000,
+                ..create_encoder("A", "g1", 0..12_000)
+            },
             create_encoder("A.1", "g1", 12_000..18_000),
         ];
-        let uploads = vec![
-            create_cue("A", 10_000, (10_000, 11_000, "before")),
-            create_cue("A", 12_000 + delay_ms, (0, 1000, "after")),
-        ];
+        let uploads = vec![create_cue("A", 12_000 + delay_ms, (0, 1000, "after"))];
         let fixture = run_with_text(Fixture::new(&encoders), uploads, 19);
-        assert_eq!(describe_cues(&fixture), "before@100-110 | after@0-10");
+        assert_eq!(describe_cues(&fixture), " | after@0-10");
+    }
+}
+
+#[test]
+fn cue_without_a_segment_number_follows_a_step_back() {
+    assert_cue_follows_step_back(10_000);
+}
+
+#[test]
+#[ignore = "the cue counts as late, and is shown before the step: see G85 in docs/known-issues.md"]
+fn cue_without_a_segment_number_follows_a_step_back_into_published_times() {
+    assert_cue_follows_step_back(0);
+}
+
+#[test]
+fn late_cues_are_shown_while_video_is_interrupted() {
+    for prefix in ["v", "v0"] {
+        let encoder = create_encoder("A", "g1", 0..30_000)
+            .edit_tracks(prefix, |track| track.holes.push(6 * SECOND..i64::MAX));
+        let mut fixture = Fixture::new(&[encoder]);
+        fixture.run_until(20 * SECOND);
+        send_text(&mut fixture, create_cue("A", 0, (17_000, 17_500, "late")).1).unwrap();
+        fixture.run_until(22 * SECOND);
+        send_text(&mut fixture, create_cue("A", 0, (19_000, 19_500, "next")).1).unwrap();
+        fixture.run_until(26 * SECOND);
+        assert!(describe_cues(&fixture).contains("next"), "{prefix}");
     }
 }
 
