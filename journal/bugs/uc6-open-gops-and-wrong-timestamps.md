@@ -29,10 +29,14 @@ A model reviewer saw that one timestamp that is 0.4 s late inserts 0.4 s into bo
 **Causes.** At a step back of over 0.1 s in MPEG-TS, ffmpeg delays all tracks for good, so errors of 0.15 s and of -0.4 s did the same. And audio packets of 0.36 s
 turn a step of -0.7 s into one of -0.34 s, which the clock took for jitter while it shifted the video.
 
-**Fix.** After eight steps forward, a frame also waits if its step differs by 0.1 s from all of those and from its arrival. While the tracks have different offsets,
-any step back is a jump. Both leads now give every frame, the feed's duration and one period, as do steps of -0.2 to -0.6 s.
+**Fix.** After eight steps forward, a frame also waits if its step differs by 0.1 s from all of those and from its arrival. A shorter step back is a jump
+if another track's offset continues the track. Both leads now give every frame, the feed's duration and one period, as do steps of -0.2 to -0.6 s.
 
 **Wrong guess.** The first version also replaced the first audio packet after a real step of -0.4 s, and inserted 0.2 s. A frame is now kept if the next one follows it at a regular distance.
+
+A model reviewer then found two regressions for senders that state only presentation times. At first any step back was a jump while the offsets differed,
+so each B-frame moved the video forward (BR2, `reordered_video_keeps_its_times_after_a_jump`). And eight P-frames in a row made such a track regular, so a right time
+was replaced (BR3). A track that has been reordered twice now keeps the limit of 0.5 s. Before that, one right time can still be replaced.
 
 **Remaining.** An error of less than one audio packet keeps the order, so it is not replaced. It inserts its length into both tracks, which stay in sync.
 

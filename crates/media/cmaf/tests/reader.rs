@@ -256,6 +256,15 @@ fn negative_decode_times_are_removed_and_presentation_times_stay() {
 }
 
 #[test]
+#[ignore = "a first frame has no regular duration to compare with: see AC10 in docs/known-issues.md"]
+fn pause_after_the_first_video_frame_is_a_hole() {
+    let init = parse_init(H264);
+    let traf = TrackFragment::new(Some(0), &[5 * init.timescale]);
+    let fragments = read_fragments(&mut FragmentReader::default(), &[traf], &init).unwrap();
+    assert!(fragments[0].duration_us() < 2_000_000);
+}
+
+#[test]
 fn video_before_time_0_is_presented_at_time_0() {
     let (init, reader) = (parse_init(H264), &mut FragmentReader::default());
     let mut traf = TrackFragment::new(Some(-900), &[400; 4]);

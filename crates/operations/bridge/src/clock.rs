@@ -43,9 +43,13 @@ impl Clock {
         };
         let max_time = clock.latest_time.max(live_time) + MAX_STEP_FORWARD;
         let step = sender_time + clock.offset - clock.latest_time;
-        // A long packet of audio hides a part of the step that another track has taken.
-        let max_step_back = self.diverged_at.map_or(MAX_STEP_BACK, |_| 0);
-        let has_jumped = step < -max_step_back || clock.latest_time + step > max_time;
+        // A long packet of audio hides a part of the step back that another track has taken.
+        let continues_track = |other: &TrackClock| {
+            (1..TICKS_PER_SECOND).contains(&(step + other.offset - clock.offset))
+        };
+        let has_jumped = step < -MAX_STEP_BACK
+            || (step < 0 && self.tracks.values().any(continues_track))
+            || clock.latest_time + step > max_time;
         if has_jumped {
             tracing::warn!(
                 "the timestamps of {} jump by {} ms, so they are shifted",

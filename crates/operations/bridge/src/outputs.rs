@@ -47,6 +47,9 @@ pub(crate) fn plan_outputs(
 ) -> Result<Vec<Output>> {
     let mut outputs = match tracks.iter().find(|track| track.codec_type == "video") {
         Some(video) if video.codec_name.is_empty() => bail!("ffmpeg does not know its video codec"),
+        Some(video) if video.height == 0 && video.codec_name == "flashsv" => {
+            bail!("its video is probably enhanced RTMP, which needs ffmpeg 6.1 or later")
+        }
         Some(video) if video.height == 0 => bail!(
             "its {} video has no key frame that ffmpeg can read",
             video.codec_name
@@ -227,6 +230,10 @@ mod tests {
     fn unusable_input_names_its_cause() {
         for (tracks, expected_error) in [
             (json!([{"codec_type": "data"}]), "neither video nor audio"),
+            (
+                json!([{"codec_type": "video", "codec_name": "flashsv"}]),
+                "ffmpeg 6.1",
+            ),
             (
                 json!([{"codec_type": "video", "codec_name": "h264"}]),
                 "no key frame",

@@ -156,12 +156,24 @@ pub(crate) fn contains_unit(bytes: &[u8], unit: &[u8]) -> bool {
     memmem::find(bytes, unit).is_some()
 }
 
+pub(crate) fn begins_with_start_code(bytes: &[u8]) -> bool {
+    (bytes.strip_prefix(b"\0").into_iter().chain([bytes])).any(|rest| rest.starts_with(START_CODE))
+}
+
 /// Returns the units of an RTMP message, except for empty ones, at which Chromium's demuxer fails. Each should
-/// follow a length of `prefix_bytes`, but some senders write start codes.
-pub(crate) fn split_message_units(bytes: &[u8], prefix_bytes: usize) -> Option<Vec<&[u8]>> {
+/// follow a length of `prefix_bytes`, but some senders write start codes. Those can also be valid lengths,
+/// so `prefers_start_codes` decides.
+pub(crate) fn split_message_units(
+    bytes: &[u8],
+    prefix_bytes: usize,
+    prefers_start_codes: bool,
+) -> Option<Vec<&[u8]>> {
     let has_start_code = prefix_bytes == 4 && bytes.starts_with(b"\0\0\0\x01");
-    let mut units = split_prefixed_units(bytes, prefix_bytes)
-        .or_else(|| has_start_code.then(|| split_byte_stream(bytes)))?;
+    let mut units = match prefers_start_codes && begins_with_start_code(bytes) {
+        true => split_byte_stream(bytes),
+        false => split_prefixed_units(bytes, prefix_bytes)
+            .or_else(|| has_start_code.then(|| split_byte_stream(bytes)))?,
+    };
     units.retain(|unit| !unit.is_empty());
     Some(units)
 }

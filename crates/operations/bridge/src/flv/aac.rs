@@ -1,6 +1,7 @@
 //! Keeps copied AAC in step with its timestamps. Browsers play audio frames back to back, so each
 //! missing frame would move the sound ahead of the picture.
 
+use bytes::Bytes;
 use livetier_cmaf::SilentFrame;
 
 use crate::{frame::TICKS_PER_SECOND, jitter::JitterFilter};
@@ -46,5 +47,19 @@ impl AacTimeline {
         }
         self.frame_count += i64::from(!should_correct || error > 0);
         Vec::from_iter((first_index..self.frame_count).map(|index| start_time + to_ticks(index)))
+    }
+}
+
+/// Returns the payload of a tag without the ADTS header that some senders put before its frame.
+pub(super) fn remove_adts_header(payload: Bytes) -> Bytes {
+    // The lowest bit after the sync word says that the header has no checksum.
+    let data_offset = match payload[..] {
+        [_, _, 0xff, 0xf1 | 0xf9, ..] => 9,
+        [_, _, 0xff, 0xf0 | 0xf8, ..] => 11,
+        _ => return payload,
+    };
+    match payload.get(data_offset..) {
+        Some(data) => [&payload[..2], data].concat().into(),
+        None => payload,
     }
 }

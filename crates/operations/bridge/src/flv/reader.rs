@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 
-use super::{AUDIO_TAG, TICKS_PER_MS, VIDEO_TAG, writer::MAX_PAYLOAD_BYTES};
+use super::{
+    AUDIO_TAG, TICKS_PER_MS, VIDEO_TAG, aac::remove_adts_header, writer::MAX_PAYLOAD_BYTES,
+};
 use crate::{
     frame::{Frame, FrameType, MediaEvent, Track},
     report::Warnings,
-    video::{UnitType, VideoCodec, contains_unit, join_prefixed_units, split_message_units},
+    video::{
+        UnitType, VideoCodec, begins_with_start_code, contains_unit, join_prefixed_units,
+        split_message_units,
+    },
 };
 
 /// The flags, the packet type and the composition offset precede the data of H.264.
@@ -19,6 +24,8 @@ const AVC_INTER_FRAME_FLAGS: u8 = 0x27;
 pub(crate) struct FlvReader {
     audio_header: Bytes,
     video_header: Bytes,
+    /// The sequence header of H.264 had start codes in place of a configuration record.
+    uses_start_codes: bool,
     /// The latest picture parameter sets of H.264, if `video_header` lacks one of them.
     picture_sets: Vec<Vec<u8>>,
     /// The latest picture of H.264, which the next message may continue.
@@ -48,6 +55,7 @@ impl Default for FlvReader {
         Self {
             audio_header: Bytes::new(),
             video_header: Bytes::new(),
+            uses_start_codes: false,
             picture_sets: Vec::new(),
             picture: None,
             events: vec![MediaEvent::Tracks {
@@ -63,15 +71,21 @@ impl FlvReader {
     /// `tag_type` is that of audio or video.
     pub fn read_tag(&mut self, tag_type: u8, timestamp_ms: u32, payload: Bytes) -> Vec<MediaEvent> {
         let is_video = tag_type == VIDEO_TAG;
+        let is_aac = !is_video && matches!(payload.first(), Some(0xa0..=0xaf));
         match classify_tag(is_video, &payload) {
             Content::SequenceHeader if is_video => {
                 self.finish_picture();
-                self.video_header = payload;
-                self.picture_sets.clear();
+                self.read_video_header(payload);
             }
             Content::SequenceHeader => self.audio_header = payload,
             Content::Frame { .. } if is_video && payload[0] & 0x8f == 7 => {
                 self.read_avc(timestamp_ms, &payload);
+            }
+            // Some senders repeat the configuration of AAC as a frame, which no decoder accepts.
+            Content::Frame { .. } if is_aac && self.audio_header.get(2..) == payload.get(2..) => {}
+            Content::Frame { .. } if is_aac => {
+                let payload = remove_adts_header(payload);
+                self.emit_frame((false, true), FrameType::Key, timestamp_ms, payload);
             }
             Content::Frame { needs_header } => {
                 let frame_type = match !is_video || is_marked_as_key_frame(&payload) {
@@ -93,6 +107,18 @@ impl FlvReader {
     pub fn finish(mut self) -> Vec<MediaEvent> {
         self.finish_picture();
         self.events
+    }
+
+    fn read_video_header(&mut self, payload: Bytes) {
+        self.picture_sets.clear();
+        self.uses_start_codes =
+            payload[0] & 0x8f == 7 && begins_with_start_code(&payload[AVC_PREFIX_BYTES..]);
+        if self.uses_start_codes {
+            self.video_header.clear();
+            self.update_avc_header(&self.split_units(&payload).unwrap_or_default());
+        } else {
+            self.video_header = payload;
+        }
     }
 
     /// Some senders write one message for each NAL unit, but a sample must be a whole picture.
@@ -229,7 +255,11 @@ impl FlvReader {
     }
 
     fn split_units<'a>(&self, payload: &'a [u8]) -> Option<Vec<&'a [u8]>> {
-        split_message_units(&payload[AVC_PREFIX_BYTES..], self.get_length_bytes().into())
+        split_message_units(
+            &payload[AVC_PREFIX_BYTES..],
+            self.get_length_bytes().into(),
+            self.uses_start_codes,
+        )
     }
 
     fn get_length_bytes(&self) -> u8 {

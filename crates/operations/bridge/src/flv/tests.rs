@@ -84,6 +84,17 @@ fn frames_have_only_whole_units_with_their_lengths() {
 }
 
 #[test]
+fn start_codes_in_the_sequence_header_and_the_frames_are_replaced() {
+    for code in [&b"\0\0\0\x01"[..], b"\0\0\x01"] {
+        let header = [b"\x17\0\0\0\0", code, b"\x67\x42\0\x1eA", code, b"\x68P"].concat();
+        let frame = [b"\x17\x01\0\0\0", code, IDR_SLICE].concat();
+        let frames = read_frames(VIDEO_TAG, vec![(0, header), (0, frame)]);
+        assert_eq!(frames[0].track.header, AVC_HEADER);
+        assert_eq!(frames[0].payload, encode_avc(0x17, &[IDR_SLICE]));
+    }
+}
+
+#[test]
 fn parameter_sets_inside_a_frame_replace_the_sequence_header() {
     let tags = [b"\x67\x42\0\x1eA", b"\x67\x42\0\x1eB"]
         .map(|sequence_set| (0, encode_avc(0x17, &[sequence_set, b"\x68P", IDR_SLICE])));
@@ -126,6 +137,20 @@ fn only_a_changed_sequence_header_changes_the_track() {
     let frames = read_frames(AUDIO_TAG, tags.map(|payload| (0, payload.into())).into());
     let headers = Vec::from_iter(frames.iter().map(|frame| &frame.track.header[..]));
     assert_eq!(headers, [stereo, stereo, stereo, mono]);
+}
+
+#[test]
+fn aac_frames_have_neither_an_adts_header_nor_the_configuration() {
+    let tags: [&[u8]; 5] = [
+        b"\xaf\0\x12\x10",
+        b"\xaf\x01\x12\x10",
+        b"\xaf\x01f",
+        b"\xaf\x01\xff\xf1\x50\x80\x01\x1f\xfcf",
+        b"\xaf\x01\xff\xf0\x50\x80\x01\x5f\xfcCCf",
+    ];
+    let frames = read_frames(AUDIO_TAG, tags.map(|payload| (0, payload.into())).into());
+    let payloads = Vec::from_iter(frames.iter().map(|frame| &frame.payload[..]));
+    assert_eq!(payloads, [b"\xaf\x01f"; 3]);
 }
 
 #[test]

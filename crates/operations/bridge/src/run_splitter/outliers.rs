@@ -11,8 +11,10 @@ use crate::{
 const HOLD_TIMEOUT: i64 = MAX_STEP_BACK;
 /// At a longer step back in MPEG-TS, ffmpeg delays all tracks for good.
 const MAX_STEP_ERROR: i64 = TICKS_PER_SECOND / 10;
-/// A track is regular after this many steps forward. One that states presentation times is not.
+/// A track is regular after this many steps forward.
 const REGULAR_STEP_COUNT: usize = 8;
+/// A track with this many short steps back states presentation times, and is never regular again.
+const MIN_REORDER_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct OutlierFilter {
@@ -27,6 +29,7 @@ struct Reading {
     arrival: i64,
     /// The latest steps, since the last one back or the last replacement.
     steps: VecDeque<i64>,
+    reorder_count: usize,
 }
 
 impl OutlierFilter {
@@ -75,8 +78,14 @@ impl OutlierFilter {
         let Some(time) = frame.decode_time else {
             return;
         };
+        let previous = self.readings.remove(&frame.track.id);
+        let reorder_count = previous.as_ref().map_or(0, |previous| {
+            let is_reordered = (-MAX_STEP_BACK..0).contains(&(time - previous.time));
+            previous.reorder_count + usize::from(is_reordered)
+        });
         let mut steps = VecDeque::new();
-        if let Some(previous) = self.readings.remove(&frame.track.id)
+        if let Some(previous) = previous
+            && reorder_count < MIN_REORDER_COUNT
             && time >= previous.time
         {
             steps = previous.steps;
@@ -87,6 +96,7 @@ impl OutlierFilter {
             time,
             arrival,
             steps,
+            reorder_count,
         };
         self.readings.insert(frame.track.id, reading);
     }

@@ -70,6 +70,14 @@ fn list_sender_times(frames: &[SentFrame]) -> Vec<(i64, i64)> {
     frames.iter().map(get_times).collect()
 }
 
+/// Presents the frame at each of `indices` after the next two.
+fn reorder_video(frames: &mut [SentFrame], indices: impl Iterator<Item = i64>) {
+    for index in indices {
+        shift_times(frames, VIDEO, index..index + 1, 2);
+        shift_times(frames, VIDEO, index + 1..index + 3, -1);
+    }
+}
+
 fn create_splitter(decodes_video: bool) -> RunSplitter {
     let mut splitter = RunSplitter::new(decodes_video);
     splitter.handle_event(
@@ -173,12 +181,22 @@ fn short_step_back_of_long_audio_packets_is_not_taken_for_a_wrong_timestamp() {
 #[test]
 fn reordered_timestamps_are_not_replaced() {
     let mut frames = build_frames(0..100, 0..0);
-    for index in (1..97).step_by(3) {
-        shift_times(&mut frames, VIDEO, index..index + 1, 2);
-        shift_times(&mut frames, VIDEO, index + 1..index + 3, -1);
-    }
+    reorder_video(&mut frames, (1..30).step_by(3).chain([50, 70]));
     let expected_runs = [[list_sender_times(&frames), Vec::new()]];
     assert_eq!(split_frames(frames), expected_runs);
+}
+
+#[test]
+fn reordered_video_keeps_its_times_after_a_jump() {
+    let mut frames = build_frames(0..100, 0..0);
+    reorder_video(&mut frames, (1..48).step_by(3).chain((51..97).step_by(3)));
+    let expected_video = list_sender_times(&frames);
+    frames.extend(build_frames(0..0, 0..100));
+    frames.sort_by_key(|sent| sent.index);
+    shift_times(&mut frames, VIDEO, 50..100, -50);
+    shift_times(&mut frames, AUDIO, 58..100, -50);
+    let [_, expected_audio] = build_run(0, [], 0..100);
+    assert_eq!(split_frames(frames), [[expected_video, expected_audio]]);
 }
 
 #[test]
