@@ -36,7 +36,8 @@ if another track's offset continues the track. Both leads now give every frame, 
 
 A model reviewer then found two regressions for senders that state only presentation times. At first any step back was a jump while the offsets differed,
 so each B-frame moved the video forward (BR2, `reordered_video_keeps_its_times_after_a_jump`). And eight P-frames in a row made such a track regular, so a right time
-was replaced (BR3). A track that has been reordered twice now keeps the limit of 0.5 s. Before that, one right time can still be replaced.
+was replaced (BR3). A track that has been reordered twice now keeps the limit of 0.5 s. That alone failed the case, whose first B-frames come late,
+so video must also be over three frames late. Only the first run of four or more B-frames can still have a right time replaced.
 
 **Remaining.** An error of less than one audio packet keeps the order, so it is not replaced. It inserts its length into both tracks, which stay in sync.
 

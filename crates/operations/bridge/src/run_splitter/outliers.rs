@@ -54,7 +54,8 @@ impl OutlierFilter {
             self.release_frames(|other, arrival| other == id || now - arrival > HOLD_TIMEOUT);
         let previous = self.readings.get(&id).zip(frame.decode_time);
         if previous.is_some_and(|(previous, time)| {
-            !previous.is_continued_by(time, now) || previous.is_irregular_step(time, now)
+            !previous.is_continued_by(time, now)
+                || previous.is_irregular_step(time, now, frame.track.is_video)
         }) {
             self.held_frames.insert(id, (frame, now));
         } else {
@@ -115,9 +116,13 @@ impl Reading {
     }
 
     /// Whether the track is regular, and neither its latest steps nor the arrival at `now` explain `time`.
-    fn is_irregular_step(&self, time: i64, now: i64) -> bool {
+    fn is_irregular_step(&self, time: i64, now: i64, is_video: bool) -> bool {
         let (step, mut steps) = (time - self.time, self.steps.iter());
+        // A frame that precedes three B-frames is presented four frames after the previous one.
+        let may_be_reordered =
+            is_video && (steps.clone()).any(|other| (0..=other * 9 / 2).contains(&step));
         self.steps.len() == REGULAR_STEP_COUNT
+            && !may_be_reordered
             && match step < 0 {
                 true => steps.all(|other| step < other - MAX_STEP_ERROR),
                 false => (steps.chain([&(now - self.arrival)]))

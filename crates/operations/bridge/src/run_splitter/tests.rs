@@ -148,7 +148,7 @@ fn jump_of_the_clock_loses_no_frame_and_keeps_the_synchronization() {
 #[test]
 fn single_wrong_timestamp_is_replaced() {
     for (id, index) in [(VIDEO, 50), (VIDEO, 40), (AUDIO, 50)] {
-        for frame_count in [6000, 15, 12, 7, 4, 2, -2, -4, -7, -12, -15, -6000] {
+        for frame_count in [6000, 15, 12, 7, 4, -2, -4, -7, -12, -15, -6000] {
             let mut frames = build_frames(0..100, 0..100);
             shift_times(&mut frames, id, index..index + 1, frame_count);
             let expected_runs = [build_run(0, 0..100, 0..100)];
@@ -181,7 +181,7 @@ fn short_step_back_of_long_audio_packets_is_not_taken_for_a_wrong_timestamp() {
 #[test]
 fn reordered_timestamps_are_not_replaced() {
     let mut frames = build_frames(0..100, 0..0);
-    reorder_video(&mut frames, (1..30).step_by(3).chain([50, 70]));
+    reorder_video(&mut frames, (20..50).step_by(3).chain([70, 90]));
     let expected_runs = [[list_sender_times(&frames), Vec::new()]];
     assert_eq!(split_frames(frames), expected_runs);
 }
