@@ -41,7 +41,7 @@ These are the seeds from 40,000,000 to 40,015,999, which no rule was debugged ag
 | Before | 21 | 4 | 7 | 18,607,396 |
 | After | 7 | 0 | 5 | 18,308,384 |
 
-The final code fails 9 of the 12,000 seeds from 50,000,000: 5 take a request for another run's, and 4 are out of order with the random planner. All 25 seeds of the second kind that were
+The final code fails 9 of the 12,000 seeds from 50,000,000: 5 take a request for another run's, and 4 are out of order with the random planner. All 26 earlier seeds of the second kind that were
 tried pass with the real planner. With eight clusters on 2 cores, 1 of 64 streams had a wrong section: the third segment of a restart's burst continued the previous run. Most of those streams had refusals.
 The model of an overloaded machine fails 1 of its first 1,500 seeds (529), and its test runs 300.
 
