@@ -8,7 +8,7 @@
 | AC4 | `ffmpeg -ss 0.3 -c copy` puts the first key frame at -0.3 s. | The gateway kept that presentation time, and browsers discard such a frame with its GOP. | Video before time 0 is presented at its delayed decode time, which is 0 and a few ticks. |
 
 **Wrong guess.** AC2's first fix wrote the video's offset into all playlists. An audio playlist lacks the time before its first sample, so hls.js began
-a segment too late there, and went back. In one of seven such runs it never started. Each playlist now has the offset in its own time.
+a segment too late there, and went back. In one of six such runs it never started. Each playlist now has the offset in its own time.
 
 **Cost.** Players begin after the picture that has no sound, as Shaka and dash.js did. The tag changes once if a start-over is opened before that audio exists.
 
