@@ -27,7 +27,9 @@ async def run_scenario(cluster: GatewayCluster) -> None:
         arguments = f"-re -f lavfi -i {source} -map 0:v {FIXED_GOP} {audio} {DASH_MUXER}"
         await wait_for_exit(start_dash_output(cluster, arguments, f"final/run=r{run_index}"))
         await asyncio.sleep(2)
-    tones_hz = [measure_tone_hz(segment) for segment in await read_track(cluster, "stream1") if len(segment.body) > 8000]
+    tones_hz = [
+        measure_tone_hz(segment) for segment in await read_track(cluster, "stream1") if len(segment.body) > 8000
+    ]
     if set(tones_hz) != {440}:
         cluster.add_violation("wrong audio", f"stream1 has the tones {tones_hz}, expected 440")
 

@@ -25,14 +25,19 @@ async def run_scenario(cluster: GatewayCluster) -> None:
     await encoder.send_inits()
     require_success(await cluster.upload_file(encoder.run_path, "scte35/init.mp4", EVENT_INIT), "the event section")
     sender = asyncio.create_task(
-        encoder.send_segments(range(10), is_omitted=lambda track, segment: track == "video" and segment >= 3 and not IS_CONTROL)
+        encoder.send_segments(
+            range(10), is_omitted=lambda track, segment: track == "video" and segment >= 3 and not IS_CONTROL
+        )
     )
     await asyncio.sleep(EVENT_TIME_S - 0.2)
     fragment = build_event_fragment(EVENT_TIME_S, 0.5, [(EVENT_TIME_S, build_splice_insert(1, duration_s=10))])
     require_success(await cluster.upload_file(encoder.run_path, "scte35/1.m4s", fragment), "the event")
     end_s = 0.0
     while not sender.done() and "EXT-X-DATERANGE" not in (text := await fetch_playlist(cluster, "audio")):
-        end_s = sum(segment.duration_s if segment.path else len(segment.parts) / 3 for segment in parse_media_playlist("", text).segments)
+        end_s = sum(
+            segment.duration_s if segment.path else len(segment.parts) / 3
+            for segment in parse_media_playlist("", text).segments
+        )
         await asyncio.sleep(0.1)
     log_event(description := f"the audio playlist reached {end_s:.1f} s without the marker of {EVENT_TIME_S} s")
     if end_s > EVENT_TIME_S + 1.5:

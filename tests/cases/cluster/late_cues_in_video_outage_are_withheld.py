@@ -21,7 +21,9 @@ CUE_TIMES_S, DELAY_S, RETURN_S = range(3, 26, 2), 3, get_option("return_s", 24)
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
-    encoder = ScriptedEncoder(cluster, run_path="final/run=a", tracks=tuple(get_option("tracks", "video,audio").split(",")))
+    encoder = ScriptedEncoder(
+        cluster, run_path="final/run=a", tracks=tuple(get_option("tracks", "video,audio").split(","))
+    )
 
     async def upload_cues(cues: list) -> None:
         require_success(await cluster.upload_file(encoder.run_path, "en.vtt?language=en", build_webvtt(cues)), "cues")
