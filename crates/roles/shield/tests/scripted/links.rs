@@ -95,6 +95,24 @@ async fn shield_fetches_each_part_once_on_any_link_that_carries_the_ladder() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shield_with_a_peer_asks_no_second_origin_during_a_short_overload_of_its_own_link() {
+    for utilization in [1.2, 1.3] {
+        let ladder = Ladder::new(3, 333, 4);
+        let path = Path::new(ladder.build_path(utilization, 2));
+        let mut options = ladder.build_options(RelayRole::Shield, &[&path]);
+        options.upstreams[2].is_peer = true;
+        let _follower = Follower::start(options).await;
+        let parts = ladder.publish_for(1000).await;
+        sleep(Duration::from_secs(3)).await;
+        for (key, _) in parts {
+            let origins = ladder.upstreams[..2].iter();
+            let fetch_count: usize = origins.map(|origin| origin.count_fetches(key)).sum();
+            assert_eq!(fetch_count, 1, "{key}, utilization={utilization}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn upstream_that_is_slower_than_the_ladder_delays_no_part_by_one_second() {
     let mut failures = Vec::new();
     for role in [RelayRole::Edge, RelayRole::Shield] {

@@ -73,6 +73,18 @@ impl Flows {
                     .is_some_and(|flow| flow.is_serving(job, attempt, upstreams, now))
         })
     }
+
+    /// Whether the origin of `job` sends as much as it would over a full link of this shield.
+    pub(super) fn has_origin_share(&self, job: &Job, upstreams: &Upstreams, now: Instant) -> bool {
+        (job.find_origin_attempt(upstreams)).is_some_and(|(attempt, origin)| {
+            self.0.get(&attempt.upstream).is_some_and(|flow| {
+                let own_bytes = origin.read_byte_count - flow.start.read_byte_count;
+                let elapsed = now - flow.start.instant;
+                (own_bytes * MAX_SHARE_DIVISOR) as f64
+                    >= flow.media_bytes_per_s * elapsed.as_secs_f64()
+            })
+        })
+    }
 }
 
 impl Flow {

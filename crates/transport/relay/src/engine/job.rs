@@ -51,6 +51,8 @@ pub(super) struct Job {
     pub(super) is_lost: bool,
     /// The last check found no reason for a hedge.
     pub(super) is_progressing: bool,
+    /// That of a live job found [`super::flows::Flows::has_origin_share`].
+    pub(super) has_origin_share: bool,
     /// The upstream that has supplied the fill's first bytes.
     pub(super) first_supplier: Option<UpstreamId>,
     /// Another upstream has supplied further bytes.
@@ -129,6 +131,7 @@ impl Job {
             has_used_origin: false,
             is_lost: false,
             is_progressing: false,
+            has_origin_share: false,
             first_supplier: None,
             has_several_suppliers: false,
         })

@@ -407,9 +407,12 @@ impl Transfers {
                     || flows
                         .get_or_insert_with(|| Flows::collect_from(&self.jobs, environment))
                         .is_keeping_up(job, upstreams, now));
+            let has_origin_share =
+                (flows.as_ref()).is_some_and(|flows| flows.has_origin_share(job, upstreams, now));
             let Some(mut job) = self.jobs.take_job(key) else {
                 return;
             };
+            job.has_origin_share = has_origin_share;
             (job.is_progressing, job.check_at) = (is_progressing, None);
             job.apply_range_progress();
             job.report_late_media(upstreams, environment);

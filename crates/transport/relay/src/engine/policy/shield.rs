@@ -207,12 +207,10 @@ fn may_repeat_origin_fetch(
     } else {
         job.last_progress_at
     };
-    // A peer that has not supplied a live part by then is probably waiting for the same origin.
-    let reasons = [
-        has_peer && !is_live,
-        !is_live,
-        is_starved || is_in_slow_start,
-    ];
+    // A peer that has not supplied a live part by then is probably waiting for the same origin, unless
+    // this shield's own link delays both.
+    let awaits_peer = has_peer && (!is_live || job.has_origin_share);
+    let reasons = [awaits_peer, !is_live, is_starved || is_in_slow_start];
     let wait = extend_wait(SLOW_ORIGIN_WAIT, reasons) + origin.get_link_round_trip();
     !job.is_progressing && now >= start.max(attempt.started_at) + wait
 }
