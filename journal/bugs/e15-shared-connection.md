@@ -20,3 +20,6 @@ look like a present viewer's reload, and the third must be served to send the vi
 
 **Test:** `full_edge_limits_the_players_that_start_on_an_admitted_connection`, `shared_connection_bypasses_admission.py` and
 `idle_link_refuses_viewers.py`. `full_edge_limits_the_players_that_start_with_a_media_playlist` is expected to fail.
+
+**Why that stays:** Without a token, a CMCD session or a forwarded address, a newcomer's first request is byte for byte the plain reload of a present viewer. Any limit
+therefore refuses present viewers too, and a second refusal ends stock players. Admission by such a key would need a table of viewers across threads, and was not built.

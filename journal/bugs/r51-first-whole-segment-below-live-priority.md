@@ -12,4 +12,4 @@
 
 **What remains:** The first viewer of a stream that its region did not watch still causes misses at the shields, which take over 1 s where those are short of CPU time.
 
-**Test:** `first_whole_segment_is_fetched_at_live_priority`.
+**Test:** `first_whole_segment_is_fetched_at_live_priority`. The case R51 shows what remains.

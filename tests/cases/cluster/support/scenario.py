@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 import tempfile
+import tomllib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -67,7 +68,8 @@ def run_scenario(directory: Path, text: str, *arguments, on_start=lambda process
     """Runs the scenario `text`. `on_start` is called with the harness's process."""
     path, stdout_path, stderr_path = (directory / name for name in ("scenario.toml", "stdout", "stderr"))
     path.write_text(text)
-    prefix = build_namespace_prefix()
+    # A scenario with packet links creates its own namespace, and cannot run in a user namespace.
+    prefix = [] if "packets" in tomllib.loads(text).get("topology", {}) else build_namespace_prefix()
     command = [*prefix, BINARY, "scenario", path, "--output-dir", directory / "output", "--json", *arguments]
     with open(stdout_path, "w") as stdout, open(stderr_path, "w") as stderr:
         process = subprocess.Popen(command, stdout=stdout, stderr=stderr)

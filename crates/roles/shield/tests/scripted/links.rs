@@ -134,6 +134,52 @@ async fn upstream_that_is_slower_than_the_ladder_delays_no_part_by_one_second() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewinds_do_not_hide_a_shield_that_is_too_slow_for_live_parts() {
+    check_slow_upstream_beside_rewinds(RelayRole::Edge).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "live parts are seconds late: see SL1 in docs/known-issues.md"]
+async fn rewinds_do_not_hide_an_origin_that_is_too_slow_for_live_parts() {
+    check_slow_upstream_beside_rewinds(RelayRole::Shield).await;
+}
+
+async fn check_slow_upstream_beside_rewinds(role: RelayRole) {
+    let mut failures = Vec::new();
+    for utilization in [0.5, 0.8, 1.2, 1.5, 2.0, 3.0] {
+        for is_refused_by_slow_upstream in [false, true] {
+            let ladder = Ladder::new(2, 333, 4);
+            let keys = ladder.publish_replay(&Bytes::from(vec![0; 25_000]));
+            for key in keys[..380].iter().filter(|_| is_refused_by_slow_upstream) {
+                ladder.upstreams[0].script_refusal(*key, FetchError::UNAVAILABLE);
+            }
+            let slow_path = Path::new(ladder.build_path(utilization, 2));
+            let fast_path = Path::new(ladder.build_path(0.01, 2));
+            let options = ladder.build_options(role, &[&slow_path, &fast_path]);
+            let follower = Follower::start(options).await;
+            follower.request_streams();
+            sleep(Duration::from_secs(3)).await;
+            let relay = follower.relay.clone();
+            tokio::spawn(async move {
+                for key in keys {
+                    let fill = relay.get_part(key, Priority::Rewind);
+                    tokio::spawn(async move { fill.wait_for_result().await });
+                    sleep(Duration::from_millis(30)).await;
+                }
+            });
+            let delay = follower.measure_delay(&ladder, 12_000).await;
+            // P3b allows three later parts.
+            if delay >= 4 * Duration::from_millis(ladder.part_ms) {
+                failures.push(format!(
+                    "{role:?}, x{utilization}, {is_refused_by_slow_upstream}: {delay:?}"
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_loads_at_the_rate_of_a_slow_link() {
     let ladder = Ladder::with_history();
     let mut history_bytes = None;
@@ -253,23 +299,15 @@ async fn rewinds_leave_live_parts_their_bitrate_on_a_full_link() {
     let cases = links.into_iter().flat_map(|link| [(link, 1), (link, 2)]);
     for case @ ((part_ms, utilization, round_trip_ms), upstream_count) in cases {
         let ladder = Ladder::new(upstream_count, part_ms, 1);
-        let (bytes, mut keys) = (Bytes::from(vec![0; 100_000]), Vec::new());
-        for upstream in &ladder.upstreams {
-            upstream.create_stream("replay", build_definition(1));
-            let publish_part = |_| upstream.publish_next_part("replay", "v0", bytes.clone());
-            keys = Vec::from_iter((0..400).map(publish_part));
-        }
+        let bytes = Bytes::from(vec![0; 100_000]);
+        let keys = ladder.publish_replay(&bytes);
         // With two upstreams, the one that sends the live parts sends no rewinds.
         for key in keys[..380].iter().filter(|_| upstream_count > 1) {
             ladder.upstreams[0].script_refusal(*key, FetchError::UNAVAILABLE);
         }
         let path = Path::new(ladder.build_path(utilization, round_trip_ms));
         let follower = Follower::start(ladder.build_options(RelayRole::Edge, &[&path])).await;
-        for name in ["final", "replay"] {
-            let find_epoch = |_, timeline: &livetier_timeline::Timeline| timeline.find_epoch(name);
-            let epoch = follower.relay.read_timeline(find_epoch).flatten();
-            follower.relay.request_stream(epoch.unwrap());
-        }
+        follower.request_streams();
         sleep(Duration::from_secs(3)).await;
         for keys in keys.chunks(100).map(<[_]>::to_vec) {
             let relay = follower.relay.clone();
@@ -376,6 +414,17 @@ impl Ladder {
         Vec::from_iter(TRACK_RATES.into_iter().enumerate().map(publish_part))
     }
 
+    /// Publishes the stream `replay`, with 400 parts of `bytes`.
+    fn publish_replay(&self, bytes: &Bytes) -> Vec<PartKey> {
+        let mut keys = Vec::new();
+        for upstream in &self.upstreams {
+            upstream.create_stream("replay", build_definition(1));
+            let publish_part = |_| upstream.publish_next_part("replay", "v0", bytes.clone());
+            keys = Vec::from_iter((0..400).map(publish_part));
+        }
+        keys
+    }
+
     /// Publishes in real time. Returns each part with its commit time.
     async fn publish_for(&self, duration_ms: u64) -> Vec<(PartKey, Instant)> {
         let mut parts = Vec::new();
@@ -431,6 +480,14 @@ impl Follower {
         });
         sleep(Duration::from_secs(3)).await;
         Self { relay, held_ends }
+    }
+
+    fn request_streams(&self) {
+        for name in ["final", "replay"] {
+            let find_epoch = |_, timeline: &livetier_timeline::Timeline| timeline.find_epoch(name);
+            let epoch = self.relay.read_timeline(find_epoch).flatten();
+            self.relay.request_stream(epoch.unwrap());
+        }
     }
 
     /// Publishes for `duration_ms`. Returns the longest time until one of those parts was held.

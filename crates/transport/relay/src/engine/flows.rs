@@ -25,6 +25,10 @@ use super::{
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(340);
 /// On a full link, a connection is expected to get at least the total divided by this.
 const MAX_SHARE_DIVISOR: u64 = 4;
+/// At an edge, rewinds count in that total only until the connection's oldest part has taken this long, or one and a
+/// half part targets. Their pause has then freed the edge's link, so the shield's may be the bottleneck. A shield
+/// keeps counting them, because a wrong guess would repeat origin fetches.
+const MIN_SHARING_DURATION: Duration = Duration::from_millis(500);
 
 /// The connections that owe bytes of committed live parts.
 pub(super) struct Flows(BTreeMap<UpstreamId, Flow>);
@@ -34,6 +38,8 @@ struct Flow {
     start: Checkpoint,
     /// The sum over its tracks.
     media_bytes_per_s: f64,
+    /// See [`MIN_SHARING_DURATION`].
+    sharing_duration: Duration,
 }
 
 impl Flows {
@@ -45,6 +51,10 @@ impl Flows {
                 let flow = flows.entry(attempt.upstream).or_insert(Flow {
                     start: attempt.transfer_start,
                     media_bytes_per_s: 0.0,
+                    sharing_duration: match environment.policy.has_followers() {
+                        true => Duration::MAX,
+                        false => MIN_SHARING_DURATION,
+                    },
                 });
                 if attempt.transfer_start.instant < flow.start.instant {
                     flow.start = attempt.transfer_start;
@@ -57,7 +67,10 @@ impl Flows {
             for (id, epoch, track) in tracks {
                 if let Some((flow, track)) =
                     flows.get_mut(&id).zip(timeline.get_track(epoch, track))
+                    && let Some(stream) = timeline.get_stream(epoch)
                 {
+                    let part_target = Duration::from_micros(stream.definition.part_target_us());
+                    flow.sharing_duration = flow.sharing_duration.max(part_target * 3 / 2);
                     flow.media_bytes_per_s += compute_byte_rate(track);
                 }
             }
@@ -118,10 +131,14 @@ impl Flow {
         if own_bytes == 0 || now - upstream.last_read_at > MAX_IDLE_DURATION.min(elapsed / 2) {
             return false;
         }
-        let total_bytes = upstreams.read_byte_count - self.start.total_read_byte_count;
+        let round_trip = upstream.min_round_trip.unwrap_or_default();
+        let mut total_bytes = upstreams.read_byte_count - self.start.total_read_byte_count;
+        if elapsed.saturating_sub(2 * round_trip) < self.sharing_duration {
+            total_bytes += upstreams.bulk_byte_count - self.start.bulk_byte_count;
+        }
         let byte_count = total_bytes.clamp(own_bytes, own_bytes * MAX_SHARE_DIVISOR);
         // This allows for jitter, and for the bytes of an incomplete TLS record.
-        let latency = MARGIN / 2 + upstream.min_round_trip.unwrap_or_default();
+        let latency = MARGIN / 2 + round_trip;
         byte_count as f64 >= self.media_bytes_per_s * elapsed.saturating_sub(latency).as_secs_f64()
     }
 }

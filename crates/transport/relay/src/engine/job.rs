@@ -85,6 +85,8 @@ pub(super) struct Checkpoint {
     pub(super) read_byte_count: u64,
     /// See [`Upstreams::read_byte_count`].
     pub(super) total_read_byte_count: u64,
+    /// See [`Upstreams::bulk_byte_count`].
+    pub(super) bulk_byte_count: u64,
 }
 
 impl Checkpoint {
@@ -100,6 +102,7 @@ impl Checkpoint {
             offset,
             read_byte_count: upstream.map_or(0, |upstream| upstream.read_byte_count),
             total_read_byte_count: upstreams.read_byte_count,
+            bulk_byte_count: upstreams.bulk_byte_count,
         }
     }
 }

@@ -293,7 +293,7 @@ impl Transfers {
         attempt.last_activity_at = now;
         attempt.range_progress.record_chunk(now);
         if attempt.priority != Priority::Live {
-            upstreams.read_byte_count += chunk.len() as u64;
+            upstreams.bulk_byte_count += chunk.len() as u64;
         }
         match upstreams.get_mut(attempt.upstream) {
             Some(upstream) if attempt.priority == Priority::Live => {

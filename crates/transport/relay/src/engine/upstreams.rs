@@ -37,8 +37,10 @@ pub(super) struct Upstreams {
     load_report: Option<LoadReport>,
     /// From then on, the second upstream is asked for the load table too.
     table_due_at: Instant,
-    /// The sum of [`Upstream::read_byte_count`], and the parts below live priority, which share the link.
+    /// The sum of [`Upstream::read_byte_count`].
     pub(super) read_byte_count: u64,
+    /// The bytes of the parts below live priority, which share the link.
+    pub(super) bulk_byte_count: u64,
 }
 
 impl Upstreams {
@@ -56,6 +58,7 @@ impl Upstreams {
             load_report: None,
             table_due_at: now + MAX_TABLE_DELAY,
             read_byte_count: 0,
+            bulk_byte_count: 0,
         }
     }
 
