@@ -13,7 +13,15 @@ first backoff was as long as its request was old, outage included.
 
 ## Fix
 
-A task measures every 10 ms how late it wakes. The limit falls only while that shows a queue for the CPUs and live
+- The target also allows five mean times of a part's write, measured in the writing thread, if that is more than its 75 ms.
+- An upload that spans a loss of the quorum neither changes the limit nor counts as a refusal. For 2 s afterwards the limit is at least 256.
+- The client counts its backoff from the first refusal.
+
+It costs up to 0.5 s of further latency on a saturated disk before the limit falls. Part files that are slow only at the peers are not covered.
+
+## A limit that follows only the CPUs, which was withdrawn
+
+This design came first, and the sections up to the test describe it. A task measures every 10 ms how late it wakes. The limit falls only while that shows a queue for the CPUs and live
 uploads take over 200 ms. Otherwise it rises while uploads wait, without needing a commit. So during an outage nothing waits, and nothing is refused. The client counts its backoff from the first refusal.
 
 These are single runs of release builds on 4 vCPUs of a busy machine, whose steal time moved between 0 and 30%. They are too noisy to rank close variants.
@@ -27,12 +35,12 @@ These are single runs of release builds on 4 vCPUs of a busy machine, whose stea
 | Falls only at a probe that follows a slow upload, and rises by a quarter | 3.0 s | 2.0 and 2.8 s |
 | The same, and a slow upload counts for 1 s | 0.63 s | 3.0 and 6.5 s |
 | It counts for 200 ms, and the limit rises by 25%, or 5% on late probes | 1.8 s | 2.0 and 1.3 s |
-| The same with 8% and 1% (chosen) | 0.56 and 0.88 s | 1.2 and 2.6 s, no refusal |
+| The same with 8% and 1% (kept until BD4) | 0.56 and 0.88 s | 1.2 and 2.6 s, no refusal |
 
 The wrong guess was that a limit which keeps the CPUs busy cannot cost throughput. Uploads share their fsyncs and messages, so fewer at a time cost more each, and a host's steal time
 looks like a queue. Hence the second condition. Backlogs do not count for it, because nobody gains from making them faster one by one.
 
-## Cost
+## Its cost
 
 A saturated disk or link no longer gives older streams priority, except in memory. A model tester showed that a full link between the origins then stops nearly all ingest (BD4),
 where the previous rule kept 90 uploads a second. SC5's ramp has exceeded its 0.67 s in two of four runs, with 0.80 and 0.84 s; the previous rule had 0.57 s in one. With slow part files or a variable fsync time the second condition always holds, so a CPU quota or heavy
@@ -42,9 +50,15 @@ steal time can still lower the limit there. The AR2 cases passed at 14 to 31% st
 
 A model tester who reviewed this fix put the origins 120 ms apart, and stopped each for 20 of every 50 ms. They then shed 16 thin streams, which the previous rule had carried.
 Every upload exceeded the fixed 200 ms there, and the stops made the probes late. Removing the round trip from the rule was a mistake: the 200 ms now come on top of five times the shortest one with an fsync.
-So the limit falls only where the previous rule would have lowered it too. The tests are `late_tasks_do_not_lower_the_limit_if_the_distance_explains_the_latency` and `slow_uploads_on_busy_host_collapse_upload_limit.py`.
+So the limit falls only where the previous rule would have lowered it too.
+
+## BD4: a full link
+
+With idle CPUs that limit grew without bound, so a full link between the origins collapsed as before SC5's fix. Lowering it after any upload of over 700 ms failed in two variants: it had
+overshot before the first such upload ended, and the second variant shed AR2's load again. So the latency is the signal again, with the corrections above.
+The quarter of the slots for backlogs now counts only older ones, since the oldest stream otherwise waited behind newer backlogs once it had fallen behind (5.5 s against 0.8 and 2.8 s).
 
 ## Test
 
-`limit_rises_without_any_commit_and_falls_only_while_tasks_and_uploads_are_late`, `wait_during_a_loss_of_the_quorum_is_no_overload`,
-`overload_delays_the_attempt_at_the_next_origin`, `slow_part_fsync_collapses_upload_limit.py` and `streams_stay_stopped_after_short_quorum_loss.py`.
+`disk_with_some_fast_fsyncs_makes_no_stream_within_the_capacity_fall_behind`, `outage_raises_the_limit_for_the_senders_that_catch_up`, `wait_during_a_loss_of_the_quorum_is_no_overload` and
+`overload_delays_the_attempt_at_the_next_origin`. The cases are those of AR2, AR3, BD3 and BD4.

@@ -11,7 +11,7 @@ limited the uploads in progress. Every queue filled, clients hedged each upload 
 ## Fix
 
 An origin limits the uploads in progress by their latency, and starts the waiting ones in the order of their streams' age.
-That broke [RX2](rx2-backlog-starves-newer-live-stream.md), [AR2 and AR3](ar2-slow-disks-collapse-upload-limit.md), whose fixes replaced the target below.
+That broke [RX2](rx2-backlog-starves-newer-live-stream.md), [AR2 and AR3](ar2-slow-disks-collapse-upload-limit.md), whose fixes corrected the target below.
 [Origins](../../docs/origin.md#overload) has the present rules. Clients back off after `over_capacity`. The listeners also accept as many resets of unaccepted
 HTTP/2 streams as they allow streams, where the library closed the connection after 20. That change has no test.
 

@@ -91,6 +91,7 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
         let latency_s = start.elapsed().as_secs_f64();
         origin.metrics.acknowledgement_seconds.observe(latency_s);
     }
+    request.record_commit();
     let now_us = origin.read_minimum_time_us();
     let (mut status, requested_part) = {
         let sequencer = &origin.log.read_state().sequencer;

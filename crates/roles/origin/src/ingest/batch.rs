@@ -23,6 +23,7 @@ pub(super) async fn post_parts(mut request: IngestRequest) -> IngestResult {
     let body = request.read_body(MAX_PART_BYTES as usize).await?;
     let entries = parse_batch(&stream, &track, body).map_err(IngestError::from_invalid_input)?;
     let (_, key) = commit_parts(&request.create_proposer()?, &entries).await?;
+    request.record_commit();
     let state = request.origin.log.read_state();
     let locations: Vec<_> = entries
         .iter()

@@ -108,6 +108,7 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
     let earlier_incarnations = read_incarnations(None, &path).unwrap_or_default();
     let entries = [PartEntry { path, query, bytes }];
     let (outcome, key) = commit_parts(&request.create_proposer()?, &entries).await?;
+    request.record_commit();
     origin
         .metrics
         .acknowledgement_seconds

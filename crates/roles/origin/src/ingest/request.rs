@@ -9,6 +9,7 @@ use livetier_node::{InvalidToken, Permission, TokenScope, extract_token};
 use livetier_sequencer::{Command, Outcome, Precondition};
 use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
+use tokio::time::Instant;
 
 use super::{
     IngestState,
@@ -35,6 +36,7 @@ pub(super) struct IngestRequest {
     body: UploadBody,
     scheduler: Arc<UploadScheduler>,
     slot: Option<UploadSlot>,
+    received_at: Instant,
 }
 
 impl FromRequest<IngestState> for IngestRequest {
@@ -50,6 +52,7 @@ impl FromRequest<IngestState> for IngestRequest {
             body: UploadBody::new(body, declared_bytes.unwrap_or(0), state.budget.clone()),
             scheduler: state.scheduler.clone(),
             slot: None,
+            received_at: Instant::now(),
         })
     }
 }
@@ -162,6 +165,16 @@ impl IngestRequest {
         Ok(body)
     }
 
+    /// See [`UploadSlot::record_commit`]. The latency across an outage says nothing about the load.
+    pub fn record_commit(&self) {
+        if let Some(slot) = &self.slot
+            && self.origin.log.has_kept_quorum(self.received_at)
+        {
+            let write_time = *self.origin.parts.write_time.lock();
+            slot.record_commit(self.origin.log.get_status().sync_round_trip, write_time);
+        }
+    }
+
     async fn read_in_turn<T>(
         &mut self,
         mut priority: Priority,
@@ -182,12 +195,14 @@ impl IngestRequest {
             priority.is_backlog = true;
             self.body.mark_as_backlog()?;
         }
-        (self.scheduler).record_round_trip(self.origin.log.get_status().sync_round_trip);
+        if !self.origin.log.has_quorum() {
+            self.scheduler.record_outage();
+        }
         let slot = self.scheduler.enqueue_upload(priority, byte_count);
         let (slot, log) = (self.slot.insert(slot), &self.origin.log);
         match log.run_with_quorum_timeout(slot.wait_for_start()).await {
             Some(true) => Ok(body),
-            _ if !log.has_quorum() => Err(IngestError::NoQuorum),
+            _ if !log.has_kept_quorum(self.received_at) => Err(IngestError::NoQuorum),
             _ => {
                 slot.record_timeout();
                 Err(IngestError::Shed)
@@ -246,7 +261,8 @@ impl IngestRequest {
     /// Applies `commands` in order, up to the first rejection.
     pub async fn commit_request(mut self, commands: Vec<Command>) -> IngestResult<Outcome> {
         self.discard_body();
-        self.create_proposer()?.commit_request(commands).await
+        let result = self.create_proposer()?.commit_request(commands).await;
+        result.inspect(|_| self.record_commit())
     }
 }
 

@@ -1,40 +1,47 @@
 //! Limits the uploads in progress. It serves live media before backlogs, and the streams that have run the longest first.
 //!
-//! Without a limit, a load beyond the CPUs' capacity fills every queue, until heartbeats and probes time out
-//! and no stream advances. The limit falls only while tasks wait for a CPU and live uploads are slow.
-//! Otherwise it rises to any demand, so slow disks, distant peers and outages do not lower it.
-//! See `journal/bugs/ar2-slow-disks-collapse-upload-limit.md`.
+//! Without a limit, a load beyond the capacity fills every queue, until heartbeats and probes time out
+//! and no stream advances. The limit follows the latency of uploads and of the links, so it needs no knowledge of the
+//! hardware. See `journal/bugs/sc5-overload-stops-running-streams.md`.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
-
-use parking_lot::Mutex;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
 };
 
-const INITIAL_LIMIT: usize = 64;
-/// This many uploads can always be in progress.
-const MIN_LIMIT: usize = 12;
-/// While there are more uploads than [`MIN_LIMIT`], a task sleeps for this long and measures how late it wakes.
-const PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// A task that waits for longer shows that the CPUs have a queue.
-const MAX_CPU_DELAY: Duration = Duration::from_millis(5);
-/// That queue is shortened only while live uploads take longer than this, because fewer uploads share less of their work.
-const MAX_LIVE_LATENCY: Duration = Duration::from_millis(200);
-/// They may also take this many round trips with an fsync. One that does not queue takes up to four.
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+
+/// This many uploads can be in progress whatever their latency, so those of a few streams never wait.
+const MIN_LIMIT: usize = 64;
+/// The same during an overload.
+const OVERLOAD_MIN_LIMIT: usize = 12;
+/// This many waiting uploads are an overload, as is a recent refusal.
+const OVERLOAD_WAITER_COUNT: usize = 2 * MIN_LIMIT;
+/// The limit grows while uploads take less than this many round trips with an fsync, plus
+/// [`MAX_QUEUE_DELAY`]. One that does not queue takes up to four.
 const MAX_ROUND_TRIP_COUNT: u32 = 5;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(75);
+/// The shortest fsync says little about the typical one, so this many mean times of a part's write
+/// replace [`MAX_QUEUE_DELAY`] if they are longer.
+/// An upload waits for three writes in turn, and each for the slower of two disks.
+const MAX_WRITE_COUNT: u32 = 5;
+/// A longer write counts as this, because it can be the queue of a saturated disk.
+const MAX_WRITE_TIME: Duration = Duration::from_millis(100);
+/// The mean write time follows about this many uploads.
+const WRITE_SAMPLE_COUNT: u32 = 64;
 /// The round trip is the shortest of one or two such periods, which excludes the waits for a CPU.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(2);
-/// One slow upload counts for this long.
-const SLOW_UPLOAD_PERIOD: Duration = MAX_LIVE_LATENCY;
-/// The factors by which one probe changes the limit.
-const IDLE_GROWTH_FACTOR: f64 = 1.08;
-const BUSY_GROWTH_FACTOR: f64 = 1.01;
-const DECREASE_FACTOR: f64 = 0.8;
 /// After a refusal, the uploads of that rank and of later ones do not wait for this long.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(1);
-/// While live uploads wait, the backlogs of older streams get one in this many slots, so that they can catch up.
+/// Exceeds [`REFUSAL_PERIOD`] and the following wait, after which a lasting overload refuses again.
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(5);
+/// After a loss of the quorum every sender catches up at once. The limit is at least this for that long,
+/// because more uploads share more of their work, and no stream is at real time that it could protect.
+const CATCH_UP_LIMIT: usize = 4 * MIN_LIMIT;
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(2);
+/// While live uploads wait, the oldest backlogs of older streams get one in this many slots, so that they can catch up.
 const BACKLOG_SHARE_DIVISOR: usize = 4;
 
 /// The position of a stream among the running ones. The lowest is served first.
@@ -55,12 +62,11 @@ pub(super) struct UploadScheduler {
 
 struct State {
     limit: f64,
-    is_probing: bool,
     /// The shortest round trips of the current period and of the previous one.
     round_trips: [Duration; 2],
     period_started_at: Instant,
-    /// When a live upload last exceeded [`State::get_max_latency`].
-    slow_upload_at: Option<Instant>,
+    mean_write_time: Duration,
+    outage_at: Option<Instant>,
     next_number: u64,
     live: Queue,
     backlog: Queue,
@@ -68,7 +74,8 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    active_count: usize,
+    /// The keys of the uploads in progress.
+    active: BTreeSet<(Rank, u64)>,
     /// By rank and order of arrival.
     waiters: BTreeMap<(Rank, u64), Waiter>,
     waiting_bytes: usize,
@@ -93,11 +100,11 @@ pub(super) struct UploadSlot {
 impl UploadScheduler {
     pub fn new(max_waiting_bytes: usize) -> Self {
         let state = State {
-            limit: INITIAL_LIMIT as f64,
-            is_probing: false,
+            limit: MIN_LIMIT as f64,
             round_trips: [Duration::MAX; 2],
             period_started_at: Instant::now(),
-            slow_upload_at: None,
+            mean_write_time: Duration::ZERO,
+            outage_at: None,
             next_number: 0,
             live: Queue::default(),
             backlog: Queue::default(),
@@ -115,14 +122,11 @@ impl UploadScheduler {
             && (state.live.has_refused(rank) || is_backlog && state.backlog.has_refused(rank))
     }
 
-    /// Takes a sample of [`livetier_consensus::ReplicaStatus::sync_round_trip`].
-    pub fn record_round_trip(&self, round_trip: Duration) {
+    /// Notes that there is no quorum, unless an overload has caused that.
+    pub fn record_outage(&self) {
         let mut state = self.state.lock();
-        if state.period_started_at.elapsed() >= ROUND_TRIP_PERIOD {
-            state.round_trips = [round_trip, state.round_trips[0]];
-            state.period_started_at = Instant::now();
-        }
-        state.round_trips[0] = state.round_trips[0].min(round_trip);
+        state.outage_at = (!state.is_refusing()).then(Instant::now);
+        state.start_waiters();
     }
 
     /// Adds an upload that holds `byte_count` of memory.
@@ -144,28 +148,12 @@ impl UploadScheduler {
                 state.backlog.waiting_bytes > self.max_waiting_bytes / BACKLOG_SHARE_DIVISOR;
             state.get_queue(has_excess_backlog).refuse_last_waiter();
         }
-        if state.needs_probe() && !mem::replace(&mut state.is_probing, true) {
-            tokio::spawn(self.clone().probe_cpus());
-        }
         UploadSlot {
             scheduler: self.clone(),
             is_backlog,
             key,
             grant,
             started_at: None,
-        }
-    }
-
-    async fn probe_cpus(self: Arc<Self>) {
-        loop {
-            let start = Instant::now();
-            sleep(PROBE_INTERVAL).await;
-            let mut state = self.state.lock();
-            state.record_cpu_delay(start.elapsed().saturating_sub(PROBE_INTERVAL));
-            state.is_probing = state.needs_probe();
-            if !state.is_probing {
-                return;
-            }
         }
     }
 }
@@ -182,6 +170,23 @@ impl UploadSlot {
         let mut state = self.scheduler.state.lock();
         state.get_queue(self.is_backlog).record_refusal(self.key.0);
     }
+
+    /// Adapts the limit to the latency of this upload, which has committed. `round_trip` is
+    /// [`livetier_consensus::ReplicaStatus::sync_round_trip`], and `write_time` that of a recent part.
+    pub fn record_commit(&self, round_trip: Duration, write_time: Duration) {
+        let Some(started_at) = self.started_at else {
+            return;
+        };
+        let mut state = self.scheduler.state.lock();
+        let max_latency = MAX_ROUND_TRIP_COUNT * state.record_round_trip(round_trip)
+            + MAX_QUEUE_DELAY.max(MAX_WRITE_COUNT * state.record_write_time(write_time));
+        // Within the latency of one upload, the limit can halve or double.
+        if started_at.elapsed() > max_latency {
+            state.limit = (state.limit - 0.5).max(state.get_min_limit() as f64);
+        } else if state.count_waiters() > 0 {
+            state.limit += 1.0;
+        }
+    }
 }
 
 impl Drop for UploadSlot {
@@ -190,14 +195,7 @@ impl Drop for UploadSlot {
         let queue = state.get_queue(self.is_backlog);
         queue.remove_waiter(self.key);
         if self.started_at.is_some() || self.grant.try_recv().is_ok() {
-            queue.active_count -= 1;
-            if !self.is_backlog
-                && self
-                    .started_at
-                    .is_some_and(|time| time.elapsed() > state.get_max_latency())
-            {
-                state.slow_upload_at = Some(Instant::now());
-            }
+            queue.active.remove(&self.key);
             state.start_waiters();
         }
     }
@@ -215,36 +213,47 @@ impl State {
         self.live.waiters.len() + self.backlog.waiters.len()
     }
 
-    fn count_active_uploads(&self) -> usize {
-        self.live.active_count + self.backlog.active_count
-    }
-
     fn has_free_slot(&self) -> bool {
-        self.count_active_uploads() < self.limit as usize
+        self.live.active.len() + self.backlog.active.len() < self.get_slot_count()
     }
 
-    fn get_max_latency(&self) -> Duration {
-        let round_trip = self.round_trips[0].min(self.round_trips[1]);
-        MAX_LIVE_LATENCY.saturating_add(round_trip.saturating_mul(MAX_ROUND_TRIP_COUNT))
+    fn get_slot_count(&self) -> usize {
+        self.get_min_limit().max(self.limit as usize)
     }
 
-    fn needs_probe(&self) -> bool {
-        self.count_active_uploads() + self.count_waiters() > MIN_LIMIT
+    fn is_refusing(&self) -> bool {
+        self.live.is_refusing() || self.backlog.is_refusing()
     }
 
-    /// Adapts the limit to a task's wait for a CPU.
-    fn record_cpu_delay(&mut self, delay: Duration) {
-        let has_slow_upload = self
-            .slow_upload_at
-            .is_some_and(|time| time.elapsed() < SLOW_UPLOAD_PERIOD);
-        let factor = match (delay > MAX_CPU_DELAY, has_slow_upload) {
-            (true, true) => DECREASE_FACTOR,
-            _ if self.count_waiters() == 0 => 1.0,
-            (true, false) => BUSY_GROWTH_FACTOR,
-            (false, _) => IDLE_GROWTH_FACTOR,
-        };
-        self.limit = (self.limit * factor).max(MIN_LIMIT as f64);
-        self.start_waiters();
+    fn get_min_limit(&self) -> usize {
+        match self.count_waiters() >= OVERLOAD_WAITER_COUNT || self.is_refusing() {
+            _ if self
+                .outage_at
+                .is_some_and(|time| time.elapsed() < CATCH_UP_PERIOD) =>
+            {
+                CATCH_UP_LIMIT
+            }
+            true => OVERLOAD_MIN_LIMIT,
+            false => MIN_LIMIT,
+        }
+    }
+
+    /// Returns the shortest recent round trip.
+    fn record_round_trip(&mut self, round_trip: Duration) -> Duration {
+        if self.period_started_at.elapsed() >= ROUND_TRIP_PERIOD {
+            self.round_trips = [round_trip, self.round_trips[0]];
+            self.period_started_at = Instant::now();
+        }
+        self.round_trips[0] = self.round_trips[0].min(round_trip);
+        self.round_trips[0].min(self.round_trips[1])
+    }
+
+    /// Returns the moving average.
+    fn record_write_time(&mut self, write_time: Duration) -> Duration {
+        let total =
+            (WRITE_SAMPLE_COUNT - 1) * self.mean_write_time + write_time.min(MAX_WRITE_TIME);
+        self.mean_write_time = total / WRITE_SAMPLE_COUNT;
+        self.mean_write_time
     }
 
     fn start_waiters(&mut self) {
@@ -252,8 +261,9 @@ impl State {
             let is_backlog_next = match (self.live.get_first_rank(), self.backlog.get_first_rank())
             {
                 (Some(live_rank), Some(backlog_rank)) => {
+                    let older = self.backlog.active.range(..=(backlog_rank, u64::MAX));
                     backlog_rank <= live_rank
-                        && self.backlog.active_count < self.limit as usize / BACKLOG_SHARE_DIVISOR
+                        && older.count() < self.get_slot_count() / BACKLOG_SHARE_DIVISOR
                 }
                 (live_rank, _) => live_rank.is_none(),
             };
@@ -268,9 +278,9 @@ impl Queue {
     }
 
     fn start_first_waiter(&mut self) {
-        if let Some((_, waiter)) = self.waiters.pop_first() {
+        if let Some((key, waiter)) = self.waiters.pop_first() {
             self.waiting_bytes -= waiter.byte_count;
-            self.active_count += 1;
+            self.active.insert(key);
             // A slot removes its waiter before it drops the receiver.
             _ = waiter.grant.send(());
         }
@@ -285,6 +295,10 @@ impl Queue {
             self.remove_waiter(key);
             self.record_refusal(key.0);
         }
+    }
+
+    fn is_refusing(&self) -> bool {
+        (self.refusal).is_some_and(|(_, refused_at)| refused_at.elapsed() < OVERLOAD_PERIOD)
     }
 
     fn has_refused(&self, rank: Rank) -> bool {
@@ -306,7 +320,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, future::join_all};
-    use tokio::time::{advance, sleep_until, timeout};
+    use tokio::time::{sleep, sleep_until, timeout};
 
     use super::*;
 
@@ -319,27 +333,16 @@ mod tests {
     }
 
     /// Uploads the parts of `stream_count` streams in phase, to an origin that takes `cpu_time` for
-    /// one at a time, and then `delay`. Returns for
+    /// one at a time, and then `delay`. Each commit reports `round_trip` and `write_time`. Returns for
     /// each stream the latest acknowledgement of the last third, from the time at which its part was due.
     async fn measure_lags(
         stream_count: usize,
         cpu_time: Duration,
         delay: Duration,
+        (round_trip, write_time): (Duration, Duration),
     ) -> Vec<Duration> {
         let (scheduler, start) = (Arc::new(UploadScheduler::new(usize::MAX)), Instant::now());
         let busy_until = Arc::new(Mutex::new(start));
-        // In virtual time no task is late, so the model reports its own queue.
-        scheduler.state.lock().is_probing = true;
-        scheduler.record_round_trip(delay / 4);
-        let probe = (scheduler.clone(), busy_until.clone());
-        tokio::spawn(async move {
-            loop {
-                sleep(PROBE_INTERVAL).await;
-                let delay = *probe.1.lock() - Instant::now();
-                sleep(delay).await;
-                probe.0.state.lock().record_cpu_delay(delay);
-            }
-        });
         let upload_track = |index: usize| {
             let (scheduler, busy_until) = (scheduler.clone(), busy_until.clone());
             let upload_part = async move || {
@@ -354,6 +357,7 @@ mod tests {
                 let done_at = Instant::now().max(*busy_until.lock()) + cpu_time;
                 *busy_until.lock() = done_at;
                 sleep_until(done_at + delay).await;
+                slot.record_commit(round_trip, write_time);
             };
             tokio::spawn(async move {
                 let mut max_lag = Duration::ZERO;
@@ -376,7 +380,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn oldest_streams_keep_real_time_at_ten_times_the_capacity() {
         let cpu_time = Duration::from_millis(1);
-        let lags = measure_lags(480, cpu_time, 5 * cpu_time).await;
+        let delay = 5 * cpu_time;
+        let lags = measure_lags(480, cpu_time, delay, (delay / 4, Duration::ZERO)).await;
         assert!(lags[0] < PART_DURATION / 2, "{:?}", lags[0]);
         assert!(lags[..40].iter().all(|&lag| lag < 2 * PART_DURATION));
     }
@@ -385,7 +390,8 @@ mod tests {
     async fn distant_peers_make_no_stream_within_the_capacity_fall_behind() {
         let (cpu_time, delay) = (Duration::from_micros(20), Duration::from_millis(200));
         for stream_count in [1, 10, 30, 300] {
-            let lags = measure_lags(stream_count, cpu_time, delay).await;
+            let lags =
+                measure_lags(stream_count, cpu_time, delay, (delay / 4, Duration::ZERO)).await;
             let max_lag = lags.into_iter().max().unwrap();
             assert!(
                 max_lag < 2 * PART_DURATION,
@@ -395,42 +401,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn limit_rises_without_any_commit_and_falls_only_while_tasks_and_uploads_are_late() {
-        let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
-        scheduler.record_round_trip(Duration::ZERO);
-        let enqueue_upload = |_| scheduler.enqueue_upload(Priority::default(), 1);
-        let mut slots = Vec::from_iter((0..3000).map(enqueue_upload));
-        let last_start = slots.last_mut().unwrap().wait_for_start();
-        assert_eq!(timeout(60 * PROBE_INTERVAL, last_start).await, Ok(true));
-        join_all(slots[..100].iter_mut().map(UploadSlot::wait_for_start)).await;
-        sleep(REFUSAL_PERIOD).await;
-        let high_limit = scheduler.state.lock().limit;
-        for (cpu_delay, has_slow_uploads, expected_limit) in [
-            (2 * MAX_CPU_DELAY, false, high_limit),
-            (Duration::ZERO, true, high_limit),
-            (2 * MAX_CPU_DELAY, true, MIN_LIMIT as f64),
-        ] {
-            for _ in 0..30 {
-                drop(has_slow_uploads.then(|| slots.remove(0)));
-                advance(PROBE_INTERVAL + cpu_delay).await;
-                tokio::task::yield_now().await;
-            }
-            assert_eq!(scheduler.state.lock().limit, expected_limit);
-        }
+    async fn disk_with_some_fast_fsyncs_makes_no_stream_within_the_capacity_fall_behind() {
+        let [shortest, mean, delay] = [1, 45, 200].map(Duration::from_millis);
+        let lags = measure_lags(60, Duration::from_micros(20), delay, (shortest, mean)).await;
+        assert!(lags.iter().all(|&lag| lag < 2 * PART_DURATION), "{lags:?}");
     }
 
     #[tokio::test(start_paused = true)]
-    async fn late_tasks_do_not_lower_the_limit_if_the_distance_explains_the_latency() {
+    async fn outage_raises_the_limit_for_the_senders_that_catch_up() {
         let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
-        let round_trip = MAX_LIVE_LATENCY / 2;
-        scheduler.record_round_trip(round_trip);
-        let mut slot = scheduler.enqueue_upload(Priority::default(), 1);
-        assert!(slot.wait_for_start().await);
-        sleep(4 * round_trip).await;
-        drop(slot);
-        let mut state = scheduler.state.lock();
-        state.record_cpu_delay(4 * MAX_CPU_DELAY);
-        assert_eq!(state.limit, INITIAL_LIMIT as f64);
+        let enqueue_upload = |_| scheduler.enqueue_upload(Priority::default(), 1);
+        let _slots = Vec::from_iter((0..2 * CATCH_UP_LIMIT).map(enqueue_upload));
+        scheduler.record_outage();
+        assert_eq!(scheduler.state.lock().live.active.len(), CATCH_UP_LIMIT);
+        sleep(CATCH_UP_PERIOD).await;
+        assert_eq!(scheduler.state.lock().get_slot_count(), MIN_LIMIT);
     }
 
     #[tokio::test(start_paused = true)]
@@ -438,7 +423,7 @@ mod tests {
         let scheduler = Arc::new(UploadScheduler::new(2));
         let enqueue_upload = |rank| scheduler.enqueue_upload(create_priority(rank, false), 1);
         let should_refuse = |rank| scheduler.should_refuse(create_priority(rank, false));
-        let mut active = Vec::from_iter((0..INITIAL_LIMIT).map(|_| enqueue_upload(9)));
+        let mut active = Vec::from_iter((0..MIN_LIMIT).map(|_| enqueue_upload(9)));
         let [mut third, mut second, first] = [3, 2, 1].map(enqueue_upload);
         assert_eq!(third.wait_for_start().now_or_never(), Some(false));
         assert!(should_refuse(3) && !should_refuse(2));
@@ -455,7 +440,7 @@ mod tests {
     async fn older_backlogs_leave_slots_and_memory_to_a_newer_live_stream() {
         let scheduler = Arc::new(UploadScheduler::new(4));
         let enqueue_backlog = |rank| scheduler.enqueue_upload(create_priority(rank, true), 1);
-        let mut backlogs = Vec::from_iter((0..INITIAL_LIMIT + 4).map(enqueue_backlog));
+        let mut backlogs = Vec::from_iter((0..MIN_LIMIT + 4).map(enqueue_backlog));
         let priority = create_priority(500, false);
         let mut live = scheduler.enqueue_upload(priority, 1);
         let mut newest = backlogs.pop().unwrap();
@@ -471,12 +456,12 @@ mod tests {
         let scheduler = Arc::new(UploadScheduler::new(usize::MAX));
         let enqueue_uploads = |rank, is_backlog| {
             let priority = create_priority(rank, is_backlog);
-            Vec::from_iter((0..INITIAL_LIMIT).map(|_| scheduler.enqueue_upload(priority, 1)))
+            Vec::from_iter((0..MIN_LIMIT).map(|_| scheduler.enqueue_upload(priority, 1)))
         };
         let active = enqueue_uploads(5, false);
         let (_live, mut backlogs) = (enqueue_uploads(5, false), enqueue_uploads(4, true));
         drop(active);
         let starts = (backlogs.iter_mut()).filter_map(|slot| slot.wait_for_start().now_or_never());
-        assert_eq!(starts.count(), INITIAL_LIMIT / BACKLOG_SHARE_DIVISOR);
+        assert_eq!(starts.count(), MIN_LIMIT / BACKLOG_SHARE_DIVISOR);
     }
 }

@@ -359,6 +359,9 @@ impl Driver {
         }
         let (barrier_id, started_at) = self.barrier;
         if completed_id >= barrier_id {
+            if log.get_barrier_time() != Some(started_at) && !log.has_quorum() {
+                *log.quorum_return_time.lock() = Some(self.now);
+            }
             *log.barrier_time.lock() = Some(started_at);
             if self.now - started_at >= BARRIER_INTERVAL {
                 self.barrier = (self.replica.request_read(), self.now);

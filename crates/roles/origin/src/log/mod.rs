@@ -70,6 +70,8 @@ pub(crate) struct ReplicatedLog {
     is_restored: bool,
     is_readable: AtomicBool,
     barrier_time: Mutex<Option<Instant>>,
+    /// When [`Self::has_quorum`] last became true.
+    quorum_return_time: Mutex<Option<Instant>>,
     inputs: mpsc::Sender<Input>,
     large_proposals: Arc<Semaphore>,
     random: Mutex<StdRng>,
@@ -145,6 +147,7 @@ impl ReplicatedLog {
             is_restored,
             is_readable: AtomicBool::new(false),
             barrier_time: Mutex::default(),
+            quorum_return_time: Mutex::default(),
             inputs,
             large_proposals: Arc::new(Semaphore::new(1)),
             random: Mutex::new(random),
@@ -190,6 +193,10 @@ impl ReplicatedLog {
         let max_age = MAX_BARRIER_AGE + self.get_status().election_timeout;
         self.get_barrier_time()
             .is_some_and(|time| time.elapsed() < max_age)
+    }
+
+    pub fn has_kept_quorum(&self, since: Instant) -> bool {
+        self.has_quorum() && *self.quorum_return_time.lock() < Some(since)
     }
 
     pub async fn wait_until_synchronized(&self) {

@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, VecDeque},
     io::{self, ErrorKind},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -59,6 +60,8 @@ pub(crate) struct LocalParts {
     pub write_budget: WriteBudget,
     /// The error of the latest write, if it failed.
     pub write_error: Mutex<Option<String>>,
+    /// How long the latest write took, with its wait for the previous fsync.
+    pub write_time: Mutex<Duration>,
     cache: Mutex<Cache>,
     /// Parts that a proposal can still commit.
     pins: Mutex<HashMap<Checksum, Pin>>,
@@ -138,7 +141,9 @@ impl Origin {
         self.run_blocking(move |origin| {
             let _permit = permit;
             origin.parts.pin_parts(&staged);
+            let write_start = Instant::now();
             origin.record_write(origin.parts.store.put_all(&staged.parts))?;
+            *origin.parts.write_time.lock() = write_start.elapsed();
             origin.parts.mark_synced(&staged);
             trace_phase("sync one copy", staged.count_bytes(), start);
             Ok(())
@@ -222,6 +227,7 @@ impl LocalParts {
         Self {
             store,
             write_budget: WriteBudget::default(),
+            write_time: Mutex::default(),
             write_error: Mutex::default(),
             cache: Mutex::default(),
             pins: Mutex::default(),
