@@ -20,7 +20,7 @@ before the last changes to the last one.
 | An encoder that began while the gateway was down got a stored, unused section after some refusals | 30005957, 40001992 | Refuse, as for its first request | Not measured |
 | A late section of another encoder counted as a change | 7006733, 9003489, 11016893 | No change beside a start | 36 of the 136 |
 | A late or early request joined a run although an unused section fitted its start | 9004949, 9005295, 11025843 | Refuse | 0 |
-| A refusal revived an expired sender, or gave a sender the delay of a request that was far ahead of it | 7000821, 9001689, 10011146, 11049008 | It is an unseen encoder's | 0 |
+| A refusal revived an expired sender, or gave a sender the delay of a request that was far ahead of it | 7000821, 9001689, 10011146 | It is an unseen encoder's | 0 |
 | A backlog of an expired sender fitted a running one | 12021347, 12034584 | Refuse | 0 |
 | A request overtook the waiting one of an encoder without a section | 9003784, 10004074 | Wait for that one | 0 |
 | Numbers, an MPD or equal samples outweighed a contradiction | 9013155, 10005958, 10008127, 10029298 | Refuse | 0 |
@@ -41,12 +41,19 @@ These are the seeds from 40,000,000 to 40,015,999, which no rule was debugged ag
 | Before | 21 | 4 | 7 | 18,607,396 |
 | After | 7 | 0 | 5 | 18,308,384 |
 
-The final code fails 9 of the 12,000 seeds from 50,000,000: 5 take a request for another run's, and 4 are out of order with the random planner. All 26 earlier seeds of the second kind that were
+A later version fails 9 of the 12,000 seeds from 50,000,000: 5 take a request for another run's, and 4 are out of order with the random planner. All 26 earlier seeds of the second kind that were
 tried pass with the real planner. With eight clusters on 2 cores, 1 of 64 streams had a wrong section: the third segment of a restart's burst continued the previous run. Most of those streams had refusals.
 The model of an overloaded machine fails 1 of its first 1,500 seeds (529), and its test runs 300.
 
 In the sweep without faults, a restart in real time after a run of at least 6 s still has no refusal. After a shorter run, 112 of 7,360 requests are refused (32 before).
 With a burst at the restart, 468 of 13,920 are refused after the longer runs (394), and 1,672 of 11,040 after the shorter ones (1,276).
+
+## BR7: a lone restart stayed refused
+
+A model tester found that these rules stopped a stream for good if a restarted ffmpeg ran faster than real time. It was early for its own sender, so its MPD no longer counted,
+and each refusal kept the dead run alive. The sweep had counted refusals, and had only bursts that end. The rules against rivals now apply only if another sender has certainly run since the request's own began.
+Seeds 9002578 and 11049008 fail again. The tests are `manifest_identifies_a_restart_that_is_faster_than_real_time`, `restart_that_catches_up_is_refused.py` and `restart_with_buffered_input_is_refused.py`.
+Without an MPD, such a restart after a run of 4 s can stay refused (KB27). The figures above precede this change. After it, 6 of the 8,000 seeds from 60,000,000 fail, 3 of them with the random planner.
 
 ## What failed
 

@@ -231,7 +231,7 @@ impl<'a> Evidence<'a> {
             _ if self.is_contested() => self.refuse(fits, sections),
             [fit]
                 if !fit.is_late()
-                    && !fit.is_early
+                    && (!fit.is_early || self.has_replaced_others(fit))
                     && !self.is_overtaken(fit)
                     && state
                         .has_manifest_after(fit.sender, arrived_us - state.target_duration_us) =>

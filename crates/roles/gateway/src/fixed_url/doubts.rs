@@ -48,9 +48,9 @@ impl Evidence<'_> {
     pub fn list_drifting_senders(&self) -> Vec<(Id, u32)> {
         let fits = self.fits.iter().filter(|fit| fit.is_possible());
         // A slight change of pace must not separate two senders that were in step.
-        let close = fits
-            .clone()
-            .filter(|fit| fit.is_punctual() || fit.is_slightly_early());
+        let has_schedule = fits.clone().any(|fit| fit.is_on_schedule);
+        let close = (fits.clone())
+            .filter(|fit| fit.is_punctual() || (!has_schedule && fit.is_slightly_early()));
         match close.clone().count() {
             0 => fits.map(|fit| (fit.id, 1)).collect(),
             1 => Vec::new(),
@@ -95,7 +95,12 @@ impl Evidence<'_> {
             // of an encoder that is faster than real time, or that counts from a later time, shows nothing.
             let sent_us = other.timeline.last.end_us - other.timeline.first.start_us;
             let distance_us = other.timeline.first.start_us - request.get_position().start_us;
-            let is_started = self.starts_with(other)
+            let max_delay_us = if other.run.is_some() {
+                JITTER_US / 3
+            } else {
+                JITTER_US
+            };
+            let is_started = request.measure_start_delay_us(other, state).abs() <= max_delay_us
                 && (other.timeline.is_empty() || distance_us <= MAX_SECTION_DELAY_US)
                 && sent_us <= request.arrived_at_us - other.opened_at_us + state.target_duration_us;
             other.section.is_some()
@@ -113,8 +118,12 @@ impl Evidence<'_> {
 
     /// Returns the refusal of a request for the sender of `fit`, which has a run, if another explains it too.
     fn find_refusal(&self, fit: &Fit, sections: &[Section]) -> Option<Decision> {
+        let is_alone = self.has_replaced_others(fit);
         let mut rivals = self.fits.iter().filter(|other| {
-            other.id != fit.id && other.is_lacking() && other.numbering == Numbering::Consistent
+            !is_alone
+                && other.id != fit.id
+                && other.is_lacking()
+                && other.numbering == Numbering::Consistent
         });
         if let Some(other) = rivals.clone().find(|other| self.is_unresolved(fit, other)) {
             return Some(Decision::Refuse(vec![fit.id, other.id]));
@@ -126,6 +135,20 @@ impl Evidence<'_> {
             });
         (is_start || rivals.any(|other| self.may_be_late_request(fit, other)))
             .then(|| self.refuse(&[fit], sections))
+    }
+
+    /// Whether no other sender of the track has certainly run since that of `fit` began, as after a restart.
+    /// Its refusals must then end, whatever its pace.
+    pub fn has_replaced_others(&self, fit: &Fit) -> bool {
+        let since_us = fit.sender.opened_us + JITTER_US;
+        self.state
+            .list_senders(&fit.sender.track)
+            .all(|(id, other)| {
+                id == fit.id
+                    || (id < fit.id
+                        && other.seen_us <= since_us
+                        && !self.state.has_manifest_after(other, since_us))
+            })
     }
 
     /// Whether the request can be a late one of `other`, even if that has expired.
@@ -160,8 +183,8 @@ impl Evidence<'_> {
             && !fit.sender.is_refused();
         let is_certain = (fit.is_on_schedule && fit.sender.drift_count < max_drift_count)
             || (is_continued && !(may_be_burst && fit.is_late()));
-        let has_drifted = may_be_burst || other.sender.drift_count >= MAX_DRIFT_COUNT;
-        is_rival && !is_identified && (other.is_slightly_early() || (has_drifted && !is_certain))
+        let has_drifted = other.is_slightly_early() || other.sender.drift_count >= MAX_DRIFT_COUNT;
+        is_rival && !is_identified && !is_certain && (may_be_burst || has_drifted)
     }
 
     /// Whether the request continues one that waits, and that the sender of `fit` can have sent.

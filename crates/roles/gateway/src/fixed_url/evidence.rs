@@ -269,7 +269,11 @@ impl<'a> Evidence<'a> {
         // Of two encoders that start in step with one section, the other has not been seen.
         let lacks_section =
             is_in_step && matches!(punctual[..], [id] if self.state.senders[&id].is_unused());
-        let is_ahead = |fit: &&Fit| fit.is_ahead() && (fit.is_early || !fit.sender.is_refused());
+        let is_ahead = |fit: &&Fit| {
+            fit.is_ahead()
+                && (fit.is_early || !fit.sender.is_refused())
+                && !self.has_replaced_others(fit)
+        };
         let is_unexplained = (punctual.is_empty() && candidates.iter().any(is_steady))
             || (!fits.is_empty() && fits.iter().all(is_ahead));
         match lacks_section || is_unexplained {

@@ -486,6 +486,7 @@ impl FixedUrlRuns {
                 let sender = self.state.get_sender_mut(id);
                 (sender.is_observed, sender.refused_since_us) = (true, None);
                 (sender.has_unknown_shift, sender.drift_count) = (false, 0);
+                sender.seen_us = sender.seen_us.max(request.arrived_us);
                 self.is_changed |= sender.section_start_us == Some(sender.timeline.last.end_us);
                 let (run, init) = (sender.run.zip(sender.get_init().cloned()))
                     .expect("only a sender with a section and a run accepts a request");

@@ -72,6 +72,9 @@ impl State {
         process_id: u64,
     ) -> Outcome {
         let track = request.track.as_deref().unwrap_or_default();
+        let rivals =
+            (self.senders.values_mut()).filter(|sender| is_contested && sender.track == track);
+        rivals.for_each(|sender| sender.seen_us = sender.seen_us.max(request.arrived_us));
         for &(id, increment) in &request.drifting_senders {
             let drift_count = &mut self.get_sender_mut(id).drift_count;
             *drift_count = match &decision {

@@ -70,7 +70,9 @@ pub(super) struct Sender {
     pub opened_us: i64,
     /// When the latest request arrived that it has sent, or may have sent.
     pub sent_us: i64,
-    /// When the media of that request was due, which is earlier if it was late.
+    /// When the latest one arrived that was accepted for it, or that contested another of its track.
+    pub seen_us: i64,
+    /// When the media of the request at `sent_us` was due, which is earlier if it was late.
     pub due_us: i64,
     /// For how long other senders of the track have been sending since then.
     pub idle_us: i64,

@@ -517,3 +517,28 @@ fn manifest_before_a_late_segment_identifies_its_encoder_after_a_restart_of_the_
     }
     check_tracks(&deliver_uploads(uploads, 6100..22_000).0, ["1111"; 2]);
 }
+
+#[test]
+fn manifest_identifies_a_restart_that_is_faster_than_real_time() {
+    for first_count in [2, 3, 4] {
+        for rate_percent in [110, 120, 130, 150, 200, 300] {
+            let start_ms = 2000 * first_count + 500;
+            let encoders = [
+                Encoder::new('a', 0, first_count),
+                Encoder::new('b', start_ms, 20),
+            ];
+            let mut uploads = list_uploads(&encoders.map(add_manifest));
+            let second = uploads
+                .iter_mut()
+                .filter(|upload| upload.encoder.name == 'b');
+            for (time_ms, _) in second.flat_map(|upload| &mut upload.items) {
+                *time_ms = start_ms + (*time_ms - start_ms) * 100 / rate_percent;
+            }
+            let text = format_outcomes(&deliver_uploads(uploads, 0..0).0, "video");
+            assert!(
+                !text.contains('!') && text.ends_with(&"2".repeat(12)),
+                "rate_percent={rate_percent}: {text}"
+            );
+        }
+    }
+}
