@@ -44,7 +44,7 @@ Events that wait count towards the stream's limit. All of this applies from rule
 
 **Cause.** The wrong guess that only the leading video track should show how far a source has got. And every late cue waited for later media, in case it followed a step back.
 
-**Fix.** Any track shows the progress. The wait of late cues is undone, so a cue without a segment number that steps back into published times counts as late again.
+**Fix.** Any track shows the progress. An event that was sent ahead is listed although a standby takes over before its time, which the first fix had lost too. The wait of late cues is undone, so a cue without a segment number that steps back into published times counts as late again.
 
 **Tests.** `event_is_listed_with_the_audio_while_video_is_interrupted`, `late_cues_are_shown_while_video_is_interrupted`, `event_in_video_outage_is_listed_late.py` and
 `late_cues_in_video_outage_are_withheld.py`. The figures above precede this fix.

@@ -309,12 +309,14 @@ fn find_date_offsets_us(
             }
             Some(_) if on_timeline().any(|later| later.index == candidate.index + 1) => true,
             // What a replaced run sends for later media is a standby's. That run may yet return with its
-            // backlog, so an event that affects no later media awaits its own.
+            // backlog, so a punctual event that affects no later media awaits its own.
             Some(next) => {
                 let affects_later_media =
                     event.is_open_ended() || event.get_end_us() > event.announced_us;
+                let lead_us =
+                    (event.announced_us - extent.end_us) - (arrived_at_us - extent.last_arrival_us);
                 arrived_at_us <= next.extent.first_arrival_us
-                    && (affects_later_media || candidate.has_restarted)
+                    && (affects_later_media || lead_us > MAX_PUNCTUAL_US || candidate.has_restarted)
                     && (is_last_command || waited_us >= timeout_us)
             }
         }

@@ -333,3 +333,13 @@ fn event_is_listed_with_the_audio_while_video_is_interrupted() {
         assert_eq!(fixture.get_stream().events.len(), 1, "{prefix}");
     }
 }
+
+#[test]
+fn early_event_is_listed_although_a_standby_takes_over_before_its_time() {
+    let encoders = [
+        create_encoder("A", "g1", 0..8000),
+        create_encoder("B", "g2", 1000..28_000),
+    ];
+    let event = create_event((10_000, 10_000), &[(1, IDENTIFICATION, 0)]);
+    assert_eq!(run_with_events(&encoders, vec![(7000, event)]), "Other@10");
+}

@@ -226,7 +226,11 @@ fn late_cues_are_shown_while_video_is_interrupted() {
         fixture.run_until(22 * SECOND);
         send_text(&mut fixture, create_cue("A", 0, (19_000, 19_500, "next")).1).unwrap();
         fixture.run_until(26 * SECOND);
-        assert!(describe_cues(&fixture).contains("next"), "{prefix}");
+        let text = describe_cues(&fixture);
+        assert!(
+            text.contains("late@1") && text.contains("next@2"),
+            "{prefix}: {text}"
+        );
     }
 }
 
