@@ -297,7 +297,10 @@ fn find_date_offsets_us(
         on_timeline().any(|earlier| earlier.index + 1 == candidate.index)
             || (event.is_within_takeover_margin(stream, extent.start_us)
                 && !(candidate.source).is_some_and(|source| {
-                    source.is_event_superseded(event, extent.previous_end_us)
+                    source.is_event_superseded(
+                        event,
+                        extent.previous_end_us.min(Some(extent.start_us)),
+                    )
                 }))
     } else {
         let timeout_us = MEDIA_TIMEOUT_TARGETS * stream.definition.target_duration_us() as i64;
