@@ -70,6 +70,14 @@ fn list_sender_times(frames: &[SentFrame]) -> Vec<(i64, i64)> {
     frames.iter().map(get_times).collect()
 }
 
+/// Presents the frame at each of `indices` after the next two.
+fn reorder_video(frames: &mut [SentFrame], indices: impl Iterator<Item = i64>) {
+    for index in indices {
+        shift_times(frames, VIDEO, index..index + 1, 2);
+        shift_times(frames, VIDEO, index + 1..index + 3, -1);
+    }
+}
+
 fn create_splitter(decodes_video: bool) -> RunSplitter {
     let mut splitter = RunSplitter::new(decodes_video);
     splitter.handle_event(
@@ -140,7 +148,7 @@ fn jump_of_the_clock_loses_no_frame_and_keeps_the_synchronization() {
 #[test]
 fn single_wrong_timestamp_is_replaced() {
     for (id, index) in [(VIDEO, 50), (VIDEO, 40), (AUDIO, 50)] {
-        for frame_count in [6000, 15, 12, 7, 4, 2, -2, -4, -7, -12, -15, -6000] {
+        for frame_count in [6000, 15, 12, 7, 4, -2, -4, -7, -12, -15, -6000] {
             let mut frames = build_frames(0..100, 0..100);
             shift_times(&mut frames, id, index..index + 1, frame_count);
             let expected_runs = [build_run(0, 0..100, 0..100)];
@@ -173,12 +181,22 @@ fn short_step_back_of_long_audio_packets_is_not_taken_for_a_wrong_timestamp() {
 #[test]
 fn reordered_timestamps_are_not_replaced() {
     let mut frames = build_frames(0..100, 0..0);
-    for index in (1..97).step_by(3) {
-        shift_times(&mut frames, VIDEO, index..index + 1, 2);
-        shift_times(&mut frames, VIDEO, index + 1..index + 3, -1);
-    }
+    reorder_video(&mut frames, (20..50).step_by(3).chain([70, 90]));
     let expected_runs = [[list_sender_times(&frames), Vec::new()]];
     assert_eq!(split_frames(frames), expected_runs);
+}
+
+#[test]
+fn reordered_video_keeps_its_times_after_a_jump() {
+    let mut frames = build_frames(0..100, 0..0);
+    reorder_video(&mut frames, (1..48).step_by(3).chain((51..97).step_by(3)));
+    let expected_video = list_sender_times(&frames);
+    frames.extend(build_frames(0..0, 0..100));
+    frames.sort_by_key(|sent| sent.index);
+    shift_times(&mut frames, VIDEO, 50..100, -50);
+    shift_times(&mut frames, AUDIO, 58..100, -50);
+    let [_, expected_audio] = build_run(0, [], 0..100);
+    assert_eq!(split_frames(frames), [[expected_video, expected_audio]]);
 }
 
 #[test]

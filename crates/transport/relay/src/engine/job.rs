@@ -51,6 +51,8 @@ pub(super) struct Job {
     pub(super) is_lost: bool,
     /// The last check found no reason for a hedge.
     pub(super) is_progressing: bool,
+    /// That of a live job found [`super::flows::Flows::has_origin_share`].
+    pub(super) has_origin_share: bool,
     /// The upstream that has supplied the fill's first bytes.
     pub(super) first_supplier: Option<UpstreamId>,
     /// Another upstream has supplied further bytes.
@@ -83,6 +85,8 @@ pub(super) struct Checkpoint {
     pub(super) read_byte_count: u64,
     /// See [`Upstreams::read_byte_count`].
     pub(super) total_read_byte_count: u64,
+    /// See [`Upstreams::bulk_byte_count`].
+    pub(super) bulk_byte_count: u64,
 }
 
 impl Checkpoint {
@@ -98,6 +102,7 @@ impl Checkpoint {
             offset,
             read_byte_count: upstream.map_or(0, |upstream| upstream.read_byte_count),
             total_read_byte_count: upstreams.read_byte_count,
+            bulk_byte_count: upstreams.bulk_byte_count,
         }
     }
 }
@@ -129,6 +134,7 @@ impl Job {
             has_used_origin: false,
             is_lost: false,
             is_progressing: false,
+            has_origin_share: false,
             first_supplier: None,
             has_several_suppliers: false,
         })

@@ -293,7 +293,7 @@ impl Transfers {
         attempt.last_activity_at = now;
         attempt.range_progress.record_chunk(now);
         if attempt.priority != Priority::Live {
-            upstreams.read_byte_count += chunk.len() as u64;
+            upstreams.bulk_byte_count += chunk.len() as u64;
         }
         match upstreams.get_mut(attempt.upstream) {
             Some(upstream) if attempt.priority == Priority::Live => {
@@ -407,9 +407,12 @@ impl Transfers {
                     || flows
                         .get_or_insert_with(|| Flows::collect_from(&self.jobs, environment))
                         .is_keeping_up(job, upstreams, now));
+            let has_origin_share =
+                (flows.as_ref()).is_some_and(|flows| flows.has_origin_share(job, upstreams, now));
             let Some(mut job) = self.jobs.take_job(key) else {
                 return;
             };
+            job.has_origin_share = has_origin_share;
             (job.is_progressing, job.check_at) = (is_progressing, None);
             job.apply_range_progress();
             job.report_late_media(upstreams, environment);
