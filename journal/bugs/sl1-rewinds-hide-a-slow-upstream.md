@@ -10,6 +10,8 @@ the difference for ever.
 
 **Fix:** At an edge, rewinds count only for one and a half part targets, at least 500 ms, and two round trips. By then their pause has freed the edge's own link.
 
+The case depends on whether an early hedge happens by chance. Without the fix, its latest part took 0.2 to 6.3 s, and two of seven runs failed. With it, that was 0.2 to 1.1 s, and none of seven.
+
 **Wrong guesses:** Not counting the live bytes of other upstreams either made an edge on a full link hedge without end after a pause. At 80% of the rate and with
 fewer rewinds, the real edge left its shield in time without the fix.
 

@@ -1,8 +1,9 @@
 """The first viewer of a stream waits over 1 s at shields that are short of CPU time.
 
 Promise: D4 (a viewer who joins a cold edge meets the same join limits as others), and P3a.
-Trigger: the shields run for 30 ms in every 430 ms. Each of six live streams then gets its first viewer in the region.
+Trigger: the shields run for 30 ms in every 430 ms. Each of 20 live streams then gets its first viewer in the region.
 Expected: its first playlist and its first part each arrive within 1 s. With --control, the streams were requested before.
+The bug shows in about half of the runs.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from support.environment import IS_CONTROL, get_time, log_event
 from support.publisher import Publisher
 from support.runner import run_case
 
-STREAM_COUNT = 6
+STREAM_COUNT = 20
 
 
 async def throttle_shields(cluster: Cluster) -> None:
@@ -52,7 +53,11 @@ async def find_bug(cluster: Cluster) -> str | None:
         await join_stream(cluster, publisher)
     throttling = asyncio.create_task(throttle_shields(cluster))
     await asyncio.sleep(3)
-    failures = [await join_stream(cluster, publisher) for publisher in publishers]
+    failures = []
+    for index, publisher in enumerate(publishers):
+        # Each viewer arrives in another phase of the shields' cycle.
+        await asyncio.sleep(0.02 * index)
+        failures.append(await join_stream(cluster, publisher))
     throttling.cancel()
     return next(filter(None, failures), None)
 
