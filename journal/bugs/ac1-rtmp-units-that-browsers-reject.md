@@ -16,3 +16,6 @@ That header now becomes a configuration record, and decides how the frames are s
 **Cost.** One more copy of each frame. HEVC from RTMP is still copied unread.
 
 **Tests.** `frames_have_only_whole_units_with_their_lengths`, `key_frame_gets_the_picture_parameter_set_that_the_header_lacks`, and the cases.
+
+A model reviewer found a bug in the fix of BR1, by reading. The rewritten frame was split again with a preference for start codes, so a length of 256 to 511 was read as a start code
+and a unit's header, and a P-frame could become a key frame. It is now split by its lengths. `length_that_replaces_a_start_code_is_no_start_code` failed before.

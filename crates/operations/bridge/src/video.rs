@@ -188,7 +188,7 @@ pub(crate) fn join_prefixed_units(units: &[&[u8]], prefix_bytes: usize) -> Vec<u
 }
 
 /// Returns `None` unless `bytes` consists of units that each follow a length of `prefix_bytes`, and of padding.
-fn split_prefixed_units(mut bytes: &[u8], prefix_bytes: usize) -> Option<Vec<&[u8]>> {
+pub(crate) fn split_prefixed_units(mut bytes: &[u8], prefix_bytes: usize) -> Option<Vec<&[u8]>> {
     let mut units = Vec::new();
     while let Some(prefix) = bytes.split_off(..prefix_bytes) {
         let length = (prefix.iter()).fold(0, |length, &byte| length << 8 | usize::from(byte));

@@ -12,7 +12,7 @@ use crate::{
     report::Warnings,
     video::{
         UnitType, VideoCodec, begins_with_start_code, contains_unit, join_prefixed_units,
-        split_message_units,
+        split_message_units, split_prefixed_units,
     },
 };
 
@@ -170,7 +170,8 @@ impl FlvReader {
             return;
         };
         let is_marked = is_marked_as_key_frame(&picture.payload);
-        let units = self.split_units(&picture.payload).unwrap_or_default();
+        let data = &picture.payload[AVC_PREFIX_BYTES..];
+        let units = split_prefixed_units(data, self.get_length_bytes().into()).unwrap_or_default();
         self.update_avc_header(&units);
         let frame_type = VideoCodec::H264.classify_frame(&units, is_marked);
         if let Some(data) = self.restore_picture_sets(&units, frame_type)

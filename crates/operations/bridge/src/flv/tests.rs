@@ -94,6 +94,17 @@ fn start_codes_in_the_sequence_header_and_the_frames_are_replaced() {
     }
 }
 
+/// The length 0x105 looks like a start code and the header of an IDR slice.
+#[test]
+fn length_that_replaces_a_start_code_is_no_start_code() {
+    let header = b"\x17\0\0\0\0\0\0\x01\x67\x42\0\x1eA\0\0\x01\x68P".to_vec();
+    let slice = [INTER_SLICE, &[0xaa; 0x103]].concat();
+    let frame = [b"\x27\x01\0\0\0\0\0\x01", &slice[..]].concat();
+    let frames = read_frames(VIDEO_TAG, vec![(0, header), (0, frame)]);
+    assert_eq!(frames[0].frame_type, FrameType::Dependent);
+    assert_eq!(frames[0].payload, encode_avc(0x27, &[&slice]));
+}
+
 #[test]
 fn parameter_sets_inside_a_frame_replace_the_sequence_header() {
     let tags = [b"\x67\x42\0\x1eA", b"\x67\x42\0\x1eB"]

@@ -148,7 +148,9 @@ fn jump_of_the_clock_loses_no_frame_and_keeps_the_synchronization() {
 #[test]
 fn single_wrong_timestamp_is_replaced() {
     for (id, index) in [(VIDEO, 50), (VIDEO, 40), (AUDIO, 50)] {
-        for frame_count in [6000, 15, 12, 7, 4, -2, -4, -7, -12, -15, -6000] {
+        // Video that is two frames late may precede a B-frame.
+        let frame_counts = [6000, 15, 12, 7, 4, -2, -4, -7, -12, -15, -6000];
+        for frame_count in frame_counts.into_iter().chain((id == AUDIO).then_some(2)) {
             let mut frames = build_frames(0..100, 0..100);
             shift_times(&mut frames, id, index..index + 1, frame_count);
             let expected_runs = [build_run(0, 0..100, 0..100)];
