@@ -23,3 +23,11 @@ then paused a healthy stream, which `standby_with_more_tracks_and_rare_key_frame
 - A gateway crashes while it holds an unconfirmed fragment from after a jump.
 - A handover between encoders that upload whole segments on different grids pauses for up to two segments. The log cannot publish a source only up to the other's key frame.
 - A discontinuity comes a segment late, because the next segment is the rest of a split one and has no key frame.
+
+Two later batches of new seeds give the rates of the known issues:
+
+| Seeds | Properties 2 and 3 | Properties 4 to 7 | Property 8 |
+|---|---|---|---|
+| 50,000 from 6,200,000,000 | 4 | 9 | 10 |
+| 25,000 from 6,300,000,000 | 1 | 4 | 6 |
+| 30,000 from 6,400,000,000, on the final code | 5 | 6 | 3 |
