@@ -124,6 +124,7 @@ impl StreamListing {
             // The requested part is listed, but another track decides whether the clip has it.
             let is_undecided = end_msn < boundaries.window.end
                 && (end_msn <= first_msn
+                    || !self.lists_any_media()
                     || (request.next_position)
                         .is_some_and(|next| !listing.lists_part(next, end_msn)));
             if !has_ended && (is_undecided || listing.next_position()?.msn <= clip.first_msn) {
@@ -166,6 +167,11 @@ impl StreamListing {
             first_msn_with_parts,
             has_end_tag,
         })
+    }
+
+    /// An edge lists text at once, but audio and video only when it holds their parts.
+    fn lists_any_media(&self) -> bool {
+        (self.definition.media_track_ids()).any(|id| self.tracks[usize::from(id)].has_begun())
     }
 
     #[inline]

@@ -1,13 +1,15 @@
 //! Text tracks and labels in both formats.
 
-use livetier_manifest::{Delivery, Pathway, Span, StreamListing, render_multivariant_playlist};
+use livetier_manifest::{
+    Clip, ClipEnd, Delivery, Pathway, Span, StreamListing, render_multivariant_playlist,
+};
 use livetier_sequencer::{Command, RuleVersion, Sequencer};
 use livetier_timeline::Epoch;
 use serde_json::{Value, json};
 
 use crate::{
     dash_parser::{parse_periods, render_manifest},
-    fixture::{Fixture, render_playlist},
+    fixture::{Fixture, START_DATE_US, render_playlist},
 };
 
 const DELIVERY: Delivery = Delivery::Direct {
@@ -183,4 +185,25 @@ fn manifest_of_an_ended_stream_lists_only_text_segments_that_exist() {
         let text = representations.find(|text| text.id == "t0").unwrap();
         assert_eq!(text.segments.last().unwrap().msn, last_msn);
     }
+}
+
+#[test]
+fn text_of_a_scheduled_clip_waits_for_the_listing_of_the_media() {
+    let fields = [describe_text("wvtt", json!({"language": "en"}))];
+    let mut fixture = Fixture::with_track_fields(&["t0", "v0", "a0"], 60, &fields);
+    fixture.publish_segments(&["v0", "a0"], 6);
+    let span = Span::Clip(Clip {
+        first_msn: 100,
+        end: ClipEnd::Scheduled(START_DATE_US as u64 / 1000 + 60_000),
+    });
+    let listing = fixture.extend_listing(0);
+    assert_contains(&render_playlist(&listing, span, false).unwrap(), &["s104"]);
+
+    let text_only = vec![
+        listing.tracks[0].clone(),
+        Default::default(),
+        Default::default(),
+    ];
+    let listing = StreamListing::new(fixture.stream(), text_only);
+    assert_eq!(render_playlist(&listing, span, false), None);
 }

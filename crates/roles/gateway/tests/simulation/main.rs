@@ -579,6 +579,7 @@ fn run_seeds(first_seed: u64, has_run_names: bool, scope: Scope) {
         );
     }
     let is_covered = match scope {
+        _ if first_seed == FIRST_SIGNALLING_SEED && coverage.signals == 0 => false,
         Scope::Safety => coverage.confirmed_samples > 0 && coverage.published_samples > 0,
         Scope::All => [
             coverage.required_samples,
