@@ -31,3 +31,11 @@ gate, and one run of a62ee36 refused one viewer.
 |---|---|---|---|---|
 | a62ee36 | 113.2, 115.7, 115.0 | 446, 467, 516 | 65.0, 76.8, 69.6 | 59.4, 59.8, 59.4 |
 | 3695c13 | 125.3, 129.2, 122.5 | 500, 508, 487 | 68.6, 100, 63.5 | 61.3, 61.6, 61.6 |
+
+0.4.0 against 0.3.0, by the same method and with 0.4.0's fleet for both. Each passed one of three runs. The failures of 0.3.0 stalled viewers, and those of 0.4.0 refused some,
+so its lower CPU time per viewer was measured at a load up to 13% lower, except in the last pair. The fixes cost no CPU time that this shows, and 1 to 2 KiB per viewer.
+
+| Commit | µs per viewer and part | Lag p99, ms | Join, ms | KiB per viewer |
+|---|---|---|---|---|
+| c4b66b60 | 157.4, 136.8, 129.5 | 786, 541, 487 | 115, 53.2, 49.7 | 63.4, 63.6, 63.0 |
+| ead7aaef | 137.7, 112.0, 119.4 | 479, 385, 397 | 75.8, 57.3, 50.2 | 64.0, 65.1, 64.9 |
